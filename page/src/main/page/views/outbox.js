@@ -41,12 +41,13 @@ export function outbox(open) {
 const choice = (label, action) =>
   html`<button class="link" @click=${() => attempt(async () => action())}>${label}</button>`;
 
-/** @param {string} look @param {{ text: string, urgent?: boolean, file?: FileLabel, acknowledges?: number }} send @param {unknown} status */
-const unsaved = (look, { text, urgent, file, acknowledges }, status) => html`
+/** @param {string} look @param {{ text: string, urgent?: boolean, file?: FileLabel, acknowledges?: number, cites?: string }} send @param {unknown} status */
+const unsaved = (look, { text, urgent, file, acknowledges, cites }, status) => html`
   <article class="message mine unsaved ${look}">
     <div class="column">
       <div class="bubble">
         ${urgent ? urgentLabel() : nothing}
+        ${cites === "correction" ? html`<p class="label correction">Correction</p>` : nothing}
         ${file ? html`<p class="file">${icon("file")}${fileLabel(file)}</p>` : nothing}
         ${words(acknowledges === undefined ? text : `Acknowledgement of #${acknowledges}`)}
         <footer>${status}</footer>
@@ -176,7 +177,11 @@ function attachAgain(open, send) {
 }
 
 /** @param {Draft} draft */
-const contentsOf = ({ writing }) => ({ ...writing, file: writing.files[0] ?? inheritedFile(writing) });
+const contentsOf = ({ writing }) => ({
+  ...writing,
+  file: writing.files[0] ?? inheritedFile(writing),
+  cites: writing.cites?.kind,
+});
 
 /** @param {Draft} draft */
 const delivering = (draft) => unsaved("pending", contentsOf(draft), html`${icon("clock")} Sending…`);

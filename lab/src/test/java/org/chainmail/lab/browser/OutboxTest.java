@@ -44,6 +44,20 @@ class OutboxTest extends WardTest {
   }
 
   @Test
+  void aCorrectionThatWasNotSentSaysThatItIsOne() {
+    nadia.say(ward, "give 50 mg");
+    tab.open("Triage").actOn("give 50 mg", "Correct");
+    assertThat(tab.composer()).hasValue("give 50 mg");
+    nadia.goOffline();
+    tab.send("give 5 mg");
+    tab.press("Cancel", tab.message("give 5 mg"));
+    nadia.comeBack();
+
+    assertThat(tab.message("give 5 mg")).containsText("You cancelled it");
+    assertThat(tab.message("give 5 mg").locator(".label")).hasText("Correction");
+  }
+
+  @Test
   void aWaitingMessageIsInSightWhereverAFullTimelineIsScrolledTo() {
     tab.usePhone(390, 720);
     oscar.sayMany(ward, "Patient ", 40);

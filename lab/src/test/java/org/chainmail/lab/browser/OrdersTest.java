@@ -14,7 +14,9 @@ import java.util.regex.Pattern;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Test;
 
@@ -223,15 +225,23 @@ class OrdersTest extends WardTest {
     hearsAuthority.set(true);
     await()
         .atMost(Chromium.PATIENCE)
-        .pollInterval(Duration.ofSeconds(1))
+        .pollInSameThread()
+        .pollInterval(Duration.ofSeconds(2))
         .until(
             () -> {
-              oscar.goOffline();
-              oscar.comeBack();
+              haveANewHeadSigned();
               return oscar.device().time().join().errorMillis() > 0;
             });
 
     assertThat(fast.message("Heparin given")).containsText("Its time is wrong");
+  }
+
+  /** One that looks old makes a device ask the time. Unprompted, that takes up to a minute. */
+  private void haveANewHeadSigned() throws IOException {
+    Certificate lost = enrol("mislayer", "Moss Layer").device().certificate();
+    try (AuthorityClient authority = once(Hospital.class, Hospital::new).authority()) {
+      authority.revoke(lost.subject(), lost.id());
+    }
   }
 
   private static void assertWithdrawn(Locator place, String dose) {

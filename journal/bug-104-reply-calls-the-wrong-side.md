@@ -16,3 +16,16 @@ which the roster shows of anyone who promoted another (`CallsTest.aCallStaysWith
 **Tests.** `OnCallTest.anUrgentReplyStillCallsTheSenderOnceItsAuthorIsOffTheRota` and `aCorrectionOfACallThatHasGoneOnStillCallsTheBackup`.
 
 **Cost.** None.
+
+## Someone on the rota who was made an admin
+
+**Found by** an independent check by a model, once.
+
+**How it showed.** Her urgent reply called the role, which she held herself. The caller was not woken, and owed no answer.
+
+**Fix.** Such a message may be a call or a reply, so it calls both the role and any founding admin who is not on the rota (`Duty.alsoCalledBy`).
+Taking it for a reply alone was weighed, but after a restore every member is a founder, and a real call could then miss the holder.
+
+**Test.** `CallsTest.theCallerIsCalledBySomeoneOnTheRotaWhomSheMadeAnAdmin`, which failed first.
+
+**Cost.** The caller's acknowledgement does not end the call at the authority, so the backup can be woken needlessly.

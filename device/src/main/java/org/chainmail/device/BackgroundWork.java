@@ -164,12 +164,8 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   private Called calledIn(View view) {
-    Optional<UserId> role =
-        view.roster()
-            .cutoffs()
-            .roleIn(view.access())
-            .filter(it -> parts.decrees.duty(it).isPresent());
-    return new Called(parts.user(), view.access(), role);
+    Optional<UserId> role = view.roster().cutoffs().roleIn(view.access());
+    return new Called(parts.user(), view.access(), role.flatMap(parts.decrees::duty));
   }
 
   Wakes wakes() {

@@ -1,6 +1,7 @@
 package org.chainmail.protocol;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** An on-call role as it stands: its rota, and its newest handover. */
@@ -47,6 +48,18 @@ public record Duty(Rota rota, Optional<Handover> handover) {
   public List<UserId> nextCalled() {
     return backup().map(List::of).orElse(rota.people()).stream()
         .filter(user -> !firstCalled().contains(user))
+        .toList();
+  }
+
+  /**
+   * Whom an admin's urgent message calls besides the role. If she is on the rota, she may be
+   * answering the role's caller, who made her an admin.
+   */
+  public List<UserId> alsoCalledBy(UserId admin, Map<UserId, Access.Member> members) {
+    return members.entrySet().stream()
+        .filter(it -> lists(admin) && !lists(it.getKey()))
+        .filter(it -> it.getValue().admin() && it.getValue().admittedAt() == 0)
+        .map(Map.Entry::getKey)
         .toList();
   }
 

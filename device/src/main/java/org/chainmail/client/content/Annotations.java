@@ -3,6 +3,7 @@ package org.chainmail.client.content;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -309,10 +310,12 @@ public final class Annotations {
   }
 
   private List<UserId> called(Message message, Duty role) {
-    return Stream.concat(
-            role.firstCalled().stream(),
-            isEscalated(message) ? role.nextCalled().stream() : Stream.empty())
-        .toList();
+    List<UserId> called = new ArrayList<>(role.firstCalled());
+    called.addAll(role.alsoCalledBy(message.author(), members));
+    if (isEscalated(message)) {
+      called.addAll(role.nextCalled());
+    }
+    return called;
   }
 
   /** This shift's urgent messages that a user has yet to acknowledge, oldest first. */

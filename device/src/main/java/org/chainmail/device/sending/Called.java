@@ -7,6 +7,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
@@ -15,21 +16,24 @@ import org.chainmail.wire.authority.Wake;
  * Whom an author's messages call in one conversation. A call on a role names only the role: the
  * authority knows who holds it, whatever a relay has kept from this device.
  */
-public record Called(UserId author, Access access, Optional<UserId> role) {
+public record Called(UserId author, Access access, Optional<Duty> duty) {
   /** Those whom an urgent message calls by name. */
   public List<UserId> users() {
+    if (roleCalled().isPresent()) {
+      return duty.orElseThrow().alsoCalledBy(author, access.members());
+    }
     return access.members().keySet().stream()
-        .filter(user -> !user.equals(author) && roleCalled().isEmpty())
+        .filter(user -> !user.equals(author))
         .filter(
             user ->
-                role.isPresent()
+                duty.isPresent()
                     ? access.isAdmin(user)
                     : !access.charter().guest().equals(Optional.of(user)))
         .toList();
   }
 
   private Optional<UserId> roleCalled() {
-    return role.filter(_ -> access.isAdmin(author));
+    return duty.map(Duty::role).filter(_ -> access.isAdmin(author));
   }
 
   /** For an urgent message that is about to leave. */
@@ -56,7 +60,7 @@ public record Called(UserId author, Access access, Optional<UserId> role) {
   }
 
   private List<Wake.Call> onRole(Hash message, Wake.Call.Stage stage) {
-    return role.stream().map(it -> Wakes.call(it, message, stage)).toList();
+    return duty.stream().map(it -> Wakes.call(it.role(), message, stage)).toList();
   }
 
   /** For an urgent message, which takes over any call that its earlier versions left open. */

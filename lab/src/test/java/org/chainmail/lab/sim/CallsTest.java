@@ -10,8 +10,10 @@ import java.util.Optional;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Called;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
@@ -182,6 +184,20 @@ class CallsTest extends DisasterWard {
     Message call = saying("Bed 9");
     assertThat(from(call, nurse).acknowledgementsOf(call).outstanding())
         .containsOnly(doctor.user());
+  }
+
+  @Test
+  void theCallerIsCalledBySomeoneOnTheRotaWhomSheMadeAnAdmin() {
+    changeMembers(List.of(), List.of(new Control.Seat(doctor.user(), true)));
+    write(doctor, Content.of("Stop the infusion").asUrgent());
+    write(sister, Content.of("Bed 9").asUrgent());
+
+    assertThat(calledBy("Stop the infusion")).containsOnly(sister.user());
+    assertThat(calledBy("Bed 9")).containsOnly(doctor.user());
+    View view =
+        doctor.views().stream().filter(it -> it.id().equals(thread)).findAny().orElseThrow();
+    Called woken = new Called(doctor.user(), view.access(), summaryOn(doctor, thread).duty());
+    assertThat(woken.users()).containsOnly(sister.user());
   }
 
   @Test

@@ -69,10 +69,10 @@ record Losses(Revocations revocations, AuthorityClock clock) {
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
   }
 
-  /** A repeated removal is no new decision: the old chain may have gone on to undo it. */
+  /** Settling a return decides nothing, and the old chain may have undone a repeated removal. */
   private static boolean isDecidedAnew(UserId user, ConversationState state) {
     return state.roster().steps().stream()
-        .filter(step -> step.names(user))
+        .filter(step -> step.names(user) && !((Control.Members) step.control()).settlesAReturn())
         .anyMatch(step -> !(step.warrant().orElse(null) instanceof Warrant.LostRemoval));
   }
 

@@ -1,5 +1,7 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.device.chain.Seats;
+import java.util.LinkedHashSet;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
@@ -203,9 +205,36 @@ final class Rekeyer {
     }
     Optional<Supplier<Optional<Control>>> due = services.warrants().due(state, this::devicesOf);
     if (due.isPresent() && rosterTurn.hasComeFor(run.access().rosterHash())) {
-      due.get().get().ifPresent(run::add);
+      due.get()
+          .get()
+          .filter(change -> !isAdminsRepeat(change) || areReturnsSettled(run, change))
+          .ifPresent(run::add);
     }
     return due.isEmpty() && !services.warrants().awaitsRota(state);
+  }
+
+  /** Like the change that a restore lost, it can make a ward of a chat. */
+  private static boolean isAdminsRepeat(Control change) {
+    return change instanceof Control.Rename
+        || (change instanceof Control.Members members && members.warrant().isEmpty());
+  }
+
+  /** If not, the change must wait. The run may then hold what has to land before it. */
+  boolean areReturnsSettled(Run run, Control change) {
+    Returns returns = Returns.in(state, services.revocations());
+    if (returns.putOff().isEmpty()) {
+      return true;
+    }
+    // All whom the change will ask about, so that one answer serves both.
+    Set<UserId> wanted = new LinkedHashSet<>(run.access().members().keySet());
+    Seats.addedBy(change).forEach(seat -> wanted.add(seat.user()));
+    List<Certificate> devices = devicesOfMembers(wanted);
+    if (devices == null) {
+      return false;
+    }
+    Optional<Control> settling = returns.settle(devices, services.directory());
+    settling.ifPresent(run::add);
+    return settling.isEmpty();
   }
 
   /** Null if messages must wait. The run may then hold what has to land before them. */

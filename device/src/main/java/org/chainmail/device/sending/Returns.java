@@ -1,5 +1,7 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.protocol.Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -37,7 +39,10 @@ record Returns(Access access, List<Revocation> putOff) {
         founded, found.predecessor().isEmpty() ? revocations.departuresIn(founded) : List.of());
   }
 
-  Optional<Control> settle(Predicate<UserId> isBack) {
+  Optional<Control> settle(List<Certificate> devices, DirectoryLookups directory) {
+    Predicate<UserId> isBack =
+        user ->
+            directory.isAwaited(user) || devices.stream().anyMatch(it -> it.subject().equals(user));
     List<Revocation> over = putOff.stream().filter(it -> isBack.test(it.subject())).toList();
     List<UserId> back = over.stream().map(Revocation::subject).distinct().toList();
     List<Control.Seat> seats =

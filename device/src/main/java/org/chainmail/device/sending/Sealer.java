@@ -75,7 +75,7 @@ final class Sealer {
   private void addChange(Run run, List<Outgoing> sends, Control control) {
     Outgoing send = sends.getFirst();
     Access before = run.access();
-    if (!(control instanceof Control.Voided) && !areReturnsSettled(run, control)) {
+    if (!(control instanceof Control.Voided) && !rekeyer.areReturnsSettled(run, control)) {
       return;
     }
 
@@ -117,7 +117,7 @@ final class Sealer {
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
       Optional<Control> returned =
-          Returns.missedBy(found, run.access(), services.revocations()).settle(isBack(devices));
+          Returns.missedBy(found, run.access(), services.revocations()).settle(devices, services.directory());
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
       } else if (returned.isPresent()) {
@@ -132,30 +132,6 @@ final class Sealer {
         addMessages(run, key, sends.subList(1, sends.size()));
       }
     }
-  }
-
-  /** If not, the change must wait. The run may then hold what has to land before it. */
-  private boolean areReturnsSettled(Run run, Control change) {
-    Returns returns = Returns.in(state, services.revocations());
-    if (returns.putOff().isEmpty()) {
-      return true;
-    }
-    // All whom the change will ask about, so that one answer serves both.
-    Set<UserId> wanted = new LinkedHashSet<>(run.access().members().keySet());
-    Seats.addedBy(change).forEach(seat -> wanted.add(seat.user()));
-    List<Certificate> devices = rekeyer.devicesOfMembers(wanted);
-    if (devices == null) {
-      return false;
-    }
-    Optional<Control> settling = returns.settle(isBack(devices));
-    settling.ifPresent(run::add);
-    return settling.isEmpty();
-  }
-
-  private Predicate<UserId> isBack(List<Certificate> devices) {
-    return user ->
-        services.directory().isAwaited(user)
-            || devices.stream().anyMatch(it -> it.subject().equals(user));
   }
 
   /** A send that has left passed this check then, and may land whatever is decided now. */

@@ -1,5 +1,11 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.client.NewConversation;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -60,6 +66,46 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(messagesOn(tablet))
         .map(Message::legibility)
         .containsExactly(Message.Legibility.ERASED);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what is served under the hold")
+  void anAdminCannotEraseTheOldPartFromASuccessorOfHerOwn() {
+    long index = held(doctor, "evidence").index();
+    restore(relay.backUp());
+    send(sister, "we go on");
+    assertThat(outcomeOf(keeper, new Control.Hold(true))).isInstanceOf(Outcome.Saved.class);
+    Summary old = summaryOn(doctor, ward);
+    NewConversation hers =
+        new NewConversation(
+            "Ward 7",
+            List.of(new Control.Seat(doctor.user(), true), new Control.Seat(nurse.user(), false)),
+            Optional.of(
+                new Control.Predecessor(
+                    ward,
+                    old.head(),
+                    Hash.ZERO,
+                    old.restore(),
+                    Control.Predecessor.Terms.REPLACING)));
+    Set<ConversationId> before = Set.copyOf(doctor.recorder().heardOf());
+    doctor.run(it -> it.found(hers, it.newSendId(), noted()));
+    settle();
+    Control order = new Control.EraseEarlier(ward, index + 1);
+    for (ConversationId id : Set.copyOf(doctor.recorder().heardOf())) {
+      if (!before.contains(id)) {
+        doctor.run(it -> it.conversation(id).change(order, it.newSendId(), noted()));
+      }
+    }
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).hasSize(3).hasOnlyElementsOfType(Outcome.Saved.class);
+
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .as("what is served under the hold")
+        .containsExactly(Message.Legibility.READABLE);
   }
 
   @Test

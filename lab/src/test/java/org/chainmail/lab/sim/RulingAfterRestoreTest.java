@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.client.content.Content;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -119,6 +120,39 @@ class RulingAfterRestoreTest extends DisasterWard {
         .hasSize(removedAgain ? 0 : 1);
     assertThat(summaryOn(sister, next).members().containsKey(nurse.user()))
         .isNotEqualTo(removedAgain);
+  }
+
+  @ParameterizedTest(name = "by adding someone: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRepeatedChangeThatMakesAWardOfAChatKeepsSomeoneWhoHadReturned(boolean byAdding) {
+    ConversationId chat = await(doctor, (it, id) -> it.chatWith(nurse.user(), id));
+    leave(nurse);
+    SimulatedDevice back = enrolledAndSettled("nurse");
+    post(doctor, chat, Content.of("welcome back"), PATIENT);
+    List<Long> backup = relay.backUp();
+    suspend(back);
+    doctor.run(
+        it -> {
+          if (byAdding) {
+            it.conversation(chat).change(seating(sister), it.newSendId(), SendWatcher.NONE);
+          } else {
+            it.conversation(chat).rename("Bed 4", it.newSendId(), SendWatcher.NONE);
+          }
+        });
+    settle();
+    switchOff(doctor, sister);
+    restore(backup);
+    wake(back);
+    post(back, chat, Content.of("we go on"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+    post(doctor, chat, Content.of("stop dose"), PATIENT);
+
+    Summary next = summaryOn(doctor, summaryOn(doctor, chat).successor().orElseThrow());
+    assertThat(next.partner()).isEmpty();
+    assertThat(next.members()).containsKey(back.user());
   }
 
   private static Control seating(SimulatedDevice device) {

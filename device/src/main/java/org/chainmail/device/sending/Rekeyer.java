@@ -1,13 +1,12 @@
 package org.chainmail.device.sending;
 
-import org.chainmail.device.chain.Seats;
-import java.util.LinkedHashSet;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +21,7 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.keys.GroupKeys;
 import org.chainmail.device.keys.KeyFinder;

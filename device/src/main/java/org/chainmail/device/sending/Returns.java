@@ -1,14 +1,14 @@
 package org.chainmail.device.sending;
 
-import org.chainmail.device.directory.DirectoryLookups;
-import org.chainmail.protocol.Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;

@@ -1,11 +1,9 @@
 package org.chainmail.device.sending;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.crypto.EpochKey;
@@ -14,7 +12,6 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
-import org.chainmail.device.chain.Seats;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -117,7 +114,8 @@ final class Sealer {
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
       Optional<Control> returned =
-          Returns.missedBy(found, run.access(), services.revocations()).settle(devices, services.directory());
+          Returns.missedBy(found, run.access(), services.revocations())
+              .settle(devices, services.directory());
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
       } else if (returned.isPresent()) {

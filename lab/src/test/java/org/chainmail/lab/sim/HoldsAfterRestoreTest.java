@@ -1,25 +1,24 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
-import org.chainmail.device.host.SendWatcher;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
-import org.chainmail.client.NewConversation;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.heads.Kept;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.client.content.Content;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;

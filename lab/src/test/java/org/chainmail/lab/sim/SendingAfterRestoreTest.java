@@ -100,7 +100,10 @@ class SendingAfterRestoreTest extends DisasterWard {
     site.witnesses().forEach(witness -> witness.machine().kill());
     change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
     doctor.machine().kill();
+    List<Runnable> undoings = cutTheRelayFromTheAuthority(); // Or it would countersign the heads.
     doctor.revoke();
+    settle();
+    undoings.forEach(Runnable::run);
     restore(relay.backUp());
     world.runFor(Duration.ofHours(2)); // Too long for the witness to say what came in time.
     enrol("porter").revoke(); // Only then does this authority sign a new head.

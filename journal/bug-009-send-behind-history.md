@@ -9,3 +9,10 @@
 **Test.** `SendBehindHistoryTest`. Its first form passed without the fix, because a new device fetches old history unasked, and had finished before the test began to send.
 
 **Cost.** A fast link needs four more round trips to reach full pages. A join's own fetch, and catching up on newer entries, are as they were, and can still hold up a send in another conversation.
+
+**A second round.** Those three seeds pass, though later changes of timing have redrawn them. Fresh seeds found two more waits of 5 to 10 s, both on new devices.
+
+- In a busy ward each offer ran out behind that second's worth of pages (7002225). Only one page now travels while a send there awaits its answer. In three trials on the simulated clock a send took 0.85, 4.0 and 4.15 s before, and 0.45, 2.35 and 2.8 s after.
+- A join of a closed part aimed at a head that only the witness knew, and failed six times before it read from the start (7001314, 7004625). Once the ward has gone on, one failure is enough.
+
+`SendBehindHistoryTest` has a case for each, and both failed first. History loads more slowly while its reader is sending.

@@ -232,6 +232,27 @@ public final class ConversationState {
     return !shared.store.pending(id, 1).isEmpty();
   }
 
+  /** Whether sends that may have been queued in an earlier part have yet to move on. */
+  public boolean followsPendingSends() {
+    return OldChain.of(view(), shared.store)
+        .filter(
+            old ->
+                old.hasPendingSends()
+                    || (old.lacksAPart()
+                        && shared.store.withPendingSends().stream().anyMatch(this::mayComeBefore)))
+        .isPresent();
+  }
+
+  /** One that itself lacks a part is left out, or the two could wait for each other. */
+  private boolean mayComeBefore(ConversationId other) {
+    return !other.equals(id)
+        && shared.isRestored.test(other)
+        && Optional.ofNullable(shared.store.view(other))
+            .filter(it -> !it.standing().isForked())
+            .filter(it -> OldChain.of(it, shared.store).filter(OldChain::lacksAPart).isEmpty())
+            .isPresent();
+  }
+
   /** For the founding record, however it was verified. */
   public void onFounded(Control.Found found) {
     KnownSuccessor.onFounded(id, found, shared.store);

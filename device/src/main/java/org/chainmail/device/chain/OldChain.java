@@ -71,6 +71,11 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
         || of(old, store).filter(OldChain::hasPendingSends).isPresent();
   }
 
+  /** Whether the device has yet to fetch an earlier part, and so cannot tell what came before. */
+  boolean lacksAPart() {
+    return old.chain().isEmpty() || of(old, store).filter(OldChain::lacksAPart).isPresent();
+  }
+
   /** Whether the ward goes on in another successor than this one. */
   public boolean goesOnElsewhere() {
     return KnownSuccessor.of(old.id(), store).displaced().contains(successor.id());

@@ -3,6 +3,7 @@ package org.chainmail.device.history;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.BrokenChain;
@@ -94,13 +95,19 @@ public final class Backfill {
         return false;
       }
     }
+    boolean yields = isSending();
     while (!failed
         && requestedFrom > wanted
-        && pending + arrived.size() < WINDOW
+        && pending + arrived.size() < (yields ? 1 : WINDOW)
         && failures.isReady()) {
       request(Math.max(wanted, requestedFrom - pageEntries), requestedFrom - 1);
     }
     return true;
+  }
+
+  /** In a busy conversation, an offer that waits behind a full window has always run out. */
+  private boolean isSending() {
+    return state.store().pending(state.id(), 1).stream().anyMatch(Outgoing::exposed);
   }
 
   private void request(long from, long through) {

@@ -18,6 +18,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.EntryProof;
 import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.RangeFetch;
@@ -72,6 +73,7 @@ public final class Join {
   private int pending;
   private int failures;
   private boolean failed;
+  private boolean relayLacksHead;
   private @Nullable ChainState snapshot;
   private RangeFetch.@Nullable Whole range;
   private @Nullable Checked checked;
@@ -102,6 +104,7 @@ public final class Join {
 
   /** A grant takes several round trips, which can pass while the entries travel and are checked. */
   private void wishForItsKey(RelayFrame newest) {
+    relayLacksHead = newest.hasDelivery() && newest.getDelivery().getHead() < head;
     try {
       for (Entry entry : EntryPage.of(state.id(), newest.getDelivery()).through(head).entries()) {
         Epochs.of(entry).ifPresent(keys::anticipate);
@@ -144,10 +147,17 @@ public final class Join {
   private void startOver() {
     gap.fail();
     aimAt(checkpoint);
-    if (++failures == MOST_FAILURES) {
+    if (++failures == MOST_FAILURES || isHeadLost()) {
       gap.abandonJoin();
     }
     task.soon();
+  }
+
+  /** The ward has gone on without it, and the witness could confirm no checkpoint short of it. */
+  private boolean isHeadLost() {
+    return relayLacksHead
+        && state.isRestored()
+        && !KnownSuccessor.of(state.id(), state.store()).isOpen();
   }
 
   private void fetch() {

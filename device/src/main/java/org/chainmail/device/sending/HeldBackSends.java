@@ -22,9 +22,9 @@ final class HeldBackSends {
   static void beforeQueuing(ConversationState state) {
     OldChain.of(state.view(), state.store())
         .ifPresent(
-            old -> {
+            _ -> {
               // A part that the device has yet to read may lead to one with sends.
-              boolean holdsBack = old.hasPendingSends() || state.unexaminedPart().isPresent();
+              boolean holdsBack = state.followsPendingSends() || state.unexaminedPart().isPresent();
               if (holdsBack != ahead(state).isPresent()) {
                 note(
                     state,

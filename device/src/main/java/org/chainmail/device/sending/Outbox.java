@@ -574,7 +574,7 @@ public final class Outbox {
 
   /** None may overtake those that have yet to move here after a restore. */
   private boolean awaitsOlderSends() {
-    boolean awaits = OldChain.of(state.view(), store).filter(OldChain::hasPendingSends).isPresent();
+    boolean awaits = state.followsPendingSends();
     if (awaits) {
       task.in(OTHER_PARTS_MILLIS);
     }

@@ -4,6 +4,7 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.Lookahead;
 import org.chainmail.device.chain.Verifier;
@@ -121,7 +122,18 @@ public final class ErasureScout {
   }
 
   private boolean readsAll() {
-    return ahead.state().access().isMember(state.user()) || state.wasJoinedLater();
+    return ahead.state().access().isMember(state.user())
+        || (state.wasJoinedLater() && !endsShortOfSuccessor());
+  }
+
+  /** Until a former member has shown the shard her new seat, it serves nothing past her removal. */
+  private boolean endsShortOfSuccessor() {
+    return KnownSuccessor.of(state.id(), state.store())
+        .likeliest(state.view())
+        .map(state.store()::view)
+        .flatMap(next -> next.access().charter().restored())
+        .filter(restored -> restored.lastAgreed() > ahead.state().head().index())
+        .isPresent();
   }
 
   /** A restore may have taken the order since, and with it the erasure or the entry itself. */

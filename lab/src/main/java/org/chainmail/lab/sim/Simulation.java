@@ -264,8 +264,24 @@ final class Simulation {
   private void readAll() {
     world.record(new Observation.Rereading(world.millis()));
     staff.devices().forEach(device -> device.recorder().rewind());
-    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
+    if (relay == Relay.FORKING) {
+      // A frozen conversation may never be read to its end.
+      long before;
+      do {
+        before = entriesReadBack();
+        world.runUntil(this::readBack, Duration.ofSeconds(2));
+      } while (entriesReadBack() > before);
+    } else {
+      world.runUntil(this::readBack, PATIENCE);
+    }
     staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
+  }
+
+  private long entriesReadBack() {
+    return staff.devices().stream()
+        .flatMapToLong(
+            it -> staff.conversations().stream().mapToLong(it.recorder()::readBackThrough))
+        .sum();
   }
 
   private long entriesOnDevices() {

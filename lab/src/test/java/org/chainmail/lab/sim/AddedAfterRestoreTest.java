@@ -12,6 +12,9 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.sim.devices.Question;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -93,6 +96,70 @@ class AddedAfterRestoreTest extends DisasterWard {
     away.start();
 
     assertThat(summaryOn(away, ward).successor()).contains(newestOn(sister));
+  }
+
+  @Test
+  void oneWhoReturnsRaisesNoAlarmOverAnErasureThatFollowedHerRemoval() {
+    switchOff(nurse);
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    change(sister, new Control.Erase(2));
+    restoreAndGoOn();
+    add(nurse);
+
+    ConversationId next = newestOn(sister);
+
+    SimulatedDevice tablet = enrol("nurse");
+    tablet.setLie(
+        ServerRole.RELAY,
+        bytes -> {
+          boolean isTooSoon =
+              Question.conversationIn(Lie.parse(bytes)).equals(Optional.of(ward))
+                  && tablet.view(next).filter(it -> it.head().index() > 0).isEmpty();
+          // It shows the old shard her seat only once it has asked for keys.
+          return isTooSoon || Lie.parse(bytes).hasKeys() ? List.of() : List.of(bytes);
+        });
+    settle();
+    tablet.setLie(ServerRole.RELAY, List::of);
+    tablet.cutFrom(ServerRole.RELAY);
+    settle();
+
+    assertThat(summaryOn(tablet, ward).status().alarms()).isEmpty();
+    assertThat(tablet.view(ward).orElseThrow().head())
+        .isEqualTo(sister.view(ward).orElseThrow().head());
+  }
+
+  @ParameterizedTest(name = "she was removed and added again: {0}")
+  @ValueSource(booleans = {false, true})
+  void noSendOvertakesOneThatWaitsBehindAPartThatIsYetToBeFetched(boolean returns) {
+    suspend(nurse);
+    post(nurse, Content.of("give dose"));
+    restoreAndGoOn();
+    ConversationId hidden = newestOn(sister);
+    if (returns) {
+      change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    }
+    restoreAndGoOn();
+    ConversationId later = newestOn(sister);
+    if (returns) {
+      add(nurse);
+    }
+    nurse.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Question.conversationIn(Lie.parse(bytes)).equals(Optional.of(hidden))
+                ? List.of()
+                : List.of(bytes));
+    wake(nurse);
+
+    post(nurse, later, Content.of("stop dose"), PATIENT);
+    if (!returns) {
+      restoreAndGoOn();
+    }
+    nurse.setLie(ServerRole.RELAY, List::of);
+    nurse.cutFrom(ServerRole.RELAY);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(wordsOn(doctor)).endsWith("give dose", "stop dose");
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.UnlessRevoked;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
@@ -209,7 +210,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     WitnessLink link = new WitnessLink(address);
     links.put(address, link);
     client
-        .connect(address, identity.signer(), Route.DIRECT, link::open)
+        .connect(address, identity.signer(), Route.DIRECT, UnlessRevoked.opening(mirror.directory()::isRevoked, link::open))
         .whenCompleteAsync(
             (connection, _) -> {
               if (connection == null) {

@@ -26,6 +26,7 @@ A witness that lost its disk lost its datings. It now signs them and leaves them
 **A third round.** A witness that was without its disk at the revocation still had nothing, and one that was only down found heads that already held a member's doubt. Asking the nodes later was rejected:
 a lying relay could then have passed off a thief's orders after any loss of that disk. Only the authority is sure to be there at a revocation. So for 8 s it countersigns the heads that nodes bring it (`Countersigner`, `CountersignedHeads`).
 The nodes keep them with the witness's copies. `UnwitnessedLastEntriesTest` failed before this, as an expected failure. Its case of a recorded doubt, and `ReplacedWitnessTest` on real processes, were written with the fix.
+At first a node dialled the authority's addresses in order, so after a takeover a silent first one used up the 8 s. An independent check by a model found that. It now asks the one that it follows (`DirectoryTest`, seen to fail first).
 
 **Test.** `RevocationDatingTest`, `UnwitnessedLastEntriesTest` and `TurnoverTest`.
 

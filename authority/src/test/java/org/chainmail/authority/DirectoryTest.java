@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.frames.Protos;
@@ -26,6 +29,7 @@ import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -60,6 +64,35 @@ class DirectoryTest {
   @AfterEach
   void stop() throws IOException {
     hospital.close();
+  }
+
+  @Test
+  void afterATakeoverAMirrorAsksOnlyTheAuthorityThatItFollows() throws Exception {
+    ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    HostAndPort first = HostAndPort.fromParts("127.0.0.1", old.getLocalPort());
+    AtomicInteger calls = new AtomicInteger();
+    Thread.ofVirtual().start(() -> hangUpOnEachCall(old, calls));
+    try (old;
+        DirectoryMirror mirror =
+            DirectoryMirror.start(
+                node, hospital.root.resolve("n1"), List.of(first, hospital.address), _ -> {})) {
+      until(() -> mirror.whyNotFollowing().isEmpty());
+      int before = calls.get();
+
+      mirror.ask(AuthorityRequest.newBuilder().setRecentRevocations(true)).get();
+
+      assertThat(calls).hasValue(before);
+    }
+  }
+
+  private static void hangUpOnEachCall(ServerSocket listener, AtomicInteger calls) {
+    while (!listener.isClosed()) {
+      try (var _ = listener.accept()) {
+        calls.incrementAndGet();
+      } catch (IOException _) {
+        // The test has ended.
+      }
+    }
   }
 
   @Test

@@ -29,12 +29,14 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
   /** Longer than the authority holds back an answer to {@code Follow}. */
   private static final long REPLY_SECONDS = 45;
 
+  final HostAndPort address;
   private final Connection connection;
   private final AtomicInteger lastRequest = new AtomicInteger();
   private final Map<Integer, CompletableFuture<AuthorityReply>> waiting = new ConcurrentHashMap<>();
   private volatile @Nullable Disconnect closed;
 
-  private AuthorityLink(Connection connection) {
+  private AuthorityLink(HostAndPort address, Connection connection) {
+    this.address = address;
     this.connection = connection;
   }
 
@@ -51,7 +53,7 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
                 addresses.getFirst(),
                 signer,
                 route,
-                connection -> link.updateAndGet(_ -> new AuthorityLink(connection)))
+                connection -> link.updateAndGet(_ -> new AuthorityLink(addresses.getFirst(), connection)))
             .thenApply(_ -> Objects.requireNonNull(link.get()));
     return first.exceptionallyCompose(
         _ ->

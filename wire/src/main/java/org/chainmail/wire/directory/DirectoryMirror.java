@@ -86,6 +86,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private DirectoryState filling = directory;
 
   private volatile Consumer<Certificate> onCertified = _ -> {};
+  private volatile List<HostAndPort> followed;
   private volatile boolean lacksRevocations;
   private volatile List<String> witnesses = List.of();
   private volatile boolean knowsWitnesses;
@@ -97,6 +98,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.identity = identity;
     this.folder = folder;
     this.authority = List.copyOf(authority);
+    this.followed = this.authority;
     this.onRevoked = onRevoked;
     this.log = openLog();
     this.group = Transport.newGroup("directory-link", 1);
@@ -164,9 +166,9 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
                 + Objects.requireNonNullElse(trouble, "it is on its way"));
   }
 
-  /** Asks the authority, on a connection of its own. */
+  /** Asks the authority that it follows, since a silent one before a takeover would hold it up. */
   public CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
-    return AuthorityLink.askOnce(client, authority, identity.signer(), Route.DIRECT, request);
+    return AuthorityLink.askOnce(client, followed, identity.signer(), Route.DIRECT, request);
   }
 
   /** As the authority last listed them. */
@@ -223,6 +225,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   private void follow(AuthorityLink link) throws IOException {
+    followed = List.of(link.address);
     // Naming no head at first gets an answer at once, even if nothing is new.
     ByteString knownHead = ByteString.EMPTY;
     while (stopping.getCount() > 0) {

@@ -133,6 +133,30 @@ final class Decreer {
     return outranking(lost.subject(), lost.serial()).orElse(change);
   }
 
+  /**
+   * Different leavers came off one rota before a restore and after it, so two lists have one
+   * serial. Gives a later one without either's, unless the operator has affirmed the held one.
+   */
+  Optional<DirectoryChange.Builder> settleTie(Rota rival) {
+    return directory
+        .decrees()
+        .rota(rival.role())
+        .filter(held -> held.serial() == rival.serial() && !held.id().equals(rival.id()))
+        .filter(held -> directory.stands(held) && directory.stands(rival))
+        .map(
+            held -> {
+              boolean affirmed = affirmedAt(held.role()) > held.serial();
+              List<UserId> rest =
+                  held.people().stream()
+                      .filter(it -> affirmed || rival.people().contains(it))
+                      .toList();
+              long serial = serialWithout(held, Math.max(1, held.people().size() - rest.size()));
+              DirectoryChange.Builder change = DirectoryChange.newBuilder();
+              replaceRota(held.role(), held.name(), rest, held.patienceSeconds(), serial, change);
+              return change;
+            });
+  }
+
   boolean isLost(Decree decree) {
     return directory.stands(decree)
         && heldOn(decree.subject())

@@ -145,10 +145,14 @@ final class Salvage {
                       it -> it,
                       BinaryOperator.maxBy(Comparator.comparingLong(Revocation::serial)),
                       HashMap::new));
-      leavers
-          .values()
-          .removeIf(it -> found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())));
+      List<Revocation> undone =
+          leavers.values().stream()
+              .filter(
+                  it -> found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())))
+              .toList();
+      undone.forEach(it -> leavers.remove(it.subject()));
       List<DirectoryChange.Builder> step = new ArrayList<>();
+      undone.forEach(it -> registrar.stayingAfter(it).ifPresent(step::add));
       // In their own order, so that the list is most often the one that devices hold.
       for (List<Revocation> part :
           Lists.partition(List.copyOf(found.values()), REVOCATIONS_PER_RECORD)) {
@@ -208,6 +212,10 @@ final class Salvage {
       if (decreer.isLost(rota) && rota.isAuthentic(trust)) {
         decree(decreer.takeBack(rota));
         named.addAll(rota.people());
+      }
+      Optional<DirectoryChange.Builder> settled = decreer.settleTie(rota);
+      if (settled.isPresent() && rota.isAuthentic(trust)) {
+        decree(settled.get());
       }
     }
     return named;

@@ -250,6 +250,51 @@ class SalvageTest {
   }
 
   @Test
+  void aReturnersListingOutranksTheOneThatSaidTheyHadLeft() throws IOException {
+    hospital.operator().revokeLeaver(CY);
+    long left = directory().staff().find("cy").orElseThrow().serial();
+    order(Order.newBuilder().setUser("cy").setReturning(true));
+
+    handBack(restore());
+
+    assertThat(directory().staff().find("cy").orElseThrow().serial()).isGreaterThan(left);
+  }
+
+  @Test
+  void ofTwoRotasWithOneSerialOnlyThoseOnBothStay() throws IOException {
+    Rota rival = loseARotaWithoutAReturner();
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(CY);
+
+    handBack(held);
+
+    assertInForce(ann.certificate().subject());
+    assertThat(directory().stands(rival)).isFalse();
+  }
+
+  @Test
+  void unlessTheOperatorHasSinceListedTheOneThatTheAuthorityHolds() throws IOException {
+    Rota rival = loseARotaWithoutAReturner();
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(CY);
+    ListRole same = ListRole.newBuilder().setName("ICU").addPeople("ann").addPeople("ben").build();
+    assertThat(hospital.operator().listRoles(List.of(same))).isEmpty();
+
+    handBack(held);
+
+    assertThat(directory().decrees().rota(role).orElseThrow().people()).contains(BEN);
+    assertThat(directory().stands(rival)).isFalse();
+  }
+
+  private Rota loseARotaWithoutAReturner() throws IOException {
+    list("ICU", ann.certificate().subject(), BEN, CY);
+    backup = Files.readAllBytes(file());
+    hospital.operator().revokeLeaver(BEN);
+    order(Order.newBuilder().setUser("ben").setReturning(true));
+    return directory().decrees().rota(role).orElseThrow();
+  }
+
+  @Test
   void aReturnerWhoLeftAgainIsALeaver() throws IOException {
     hospital.operator().revokeLeaver(CY);
     order(Order.newBuilder().setUser("cy").setReturning(true));

@@ -208,7 +208,13 @@ public final class KnownDecrees {
   private boolean isAhead(Duty held, @Nullable Duty told) {
     return (told != null && held.handoverSerial() > told.handoverSerial())
         || (revocations.stands(held.rota())
-            && (told == null || held.rota().serial() > told.rota().serial()));
+            && (told == null || isUnknownTo(told.rota(), held.rota())));
+  }
+
+  /** After a restore two rotas can have one serial, which only the authority can settle. */
+  private static boolean isUnknownTo(Rota told, Rota held) {
+    return held.serial() > told.serial()
+        || (held.serial() == told.serial() && !held.id().equals(told.id()));
   }
 
   /** For one that a search has found, or a handover that the authority has just taken. */

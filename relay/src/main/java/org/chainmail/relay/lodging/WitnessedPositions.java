@@ -210,7 +210,11 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     WitnessLink link = new WitnessLink(address);
     links.put(address, link);
     client
-        .connect(address, identity.signer(), Route.DIRECT, UnlessRevoked.opening(mirror.directory()::isRevoked, link::open))
+        .connect(
+            address,
+            identity.signer(),
+            Route.DIRECT,
+            UnlessRevoked.opening(mirror.directory()::isRevoked, link::open))
         .whenCompleteAsync(
             (connection, _) -> {
               if (connection == null) {

@@ -53,7 +53,8 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
                 addresses.getFirst(),
                 signer,
                 route,
-                connection -> link.updateAndGet(_ -> new AuthorityLink(addresses.getFirst(), connection)))
+                connection ->
+                    link.updateAndGet(_ -> new AuthorityLink(addresses.getFirst(), connection)))
             .thenApply(_ -> Objects.requireNonNull(link.get()));
     return first.exceptionallyCompose(
         _ ->

@@ -10,4 +10,4 @@
 
 **Test.** `RulingAfterRestoreTest.someoneWhoWasRemovedAndAddedAgainComesBackWithThatEntry`, seen to fail.
 
-**Left.** A repeated demotion looks like a new one, so a promotion that had undone it must be made again by hand.
+**Left.** A repeated demotion looks like a new one, so a promotion that had undone it must be made again by hand. Guessing could give rights back to someone who had just lost them. `someoneWhoWasDemotedAndPromotedAgainEndsAsAnAdmin` is expected to fail.

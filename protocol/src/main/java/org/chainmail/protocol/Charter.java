@@ -53,7 +53,7 @@ public record Charter(
     return gone ? new Charter(policy, Optional.empty(), held, restored) : this;
   }
 
-  Charter withHeld(boolean nowHeld) {
+  public Charter withHeld(boolean nowHeld) {
     return new Charter(policy, keeper, nowHeld, restored);
   }
 

@@ -12,6 +12,7 @@ import org.chainmail.client.heads.Confirmation;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.content.Partners;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.RevocationWatch;
@@ -24,6 +25,7 @@ import org.chainmail.device.receiving.ProofDebt;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
@@ -58,11 +60,21 @@ public record Summaries(
         view.shown(),
         view.origin().oldest(),
         view.origin().predecessor(),
-        view.access().charter(),
+        charterOf(view),
         duty,
         successors.noticeFor(view),
         successors.successorOf(view.id()),
         status(conversation, view));
+  }
+
+  /** A hold is placed and lifted in the newest part, for all of them. */
+  private Charter charterOf(View view) {
+    Charter own = view.access().charter();
+    return successors
+        .successorOf(view.id())
+        .map(next -> successors.store().view(successors.line(next).getLast()))
+        .map(newest -> own.withHeld(LostHolds.binds(newest, successors.store())))
+        .orElse(own);
   }
 
   private static List<UserId> lastLeavers(View view) {

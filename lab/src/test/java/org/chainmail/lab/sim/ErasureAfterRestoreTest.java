@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +69,24 @@ class ErasureAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(2));
     switchOff(locum);
     save(doctor, erase);
+
+    assertStaysErased(backup);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the first device to return is served")
+  void theErasersDeviceJoinedAfterTheHoldWasLifted() {
+    save(keeper, new Control.Hold(true));
+    List<Long> backup = relay.backUp();
+    save(keeper, new Control.Hold(false));
+    switchOff(keeper, doctor, nurse);
+    fill();
+    SimulatedDevice joiner = enrol("doctor");
+    settle();
+    assertThat(joiner.view(ward).orElseThrow().origin().oldest()).isPositive();
+    switchOff(sister);
+    save(joiner, erase);
+    switchOff(joiner);
 
     assertStaysErased(backup);
   }

@@ -108,6 +108,19 @@ class HoldsAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void theOldPartIsCalledHeldWhileTheWardIs() {
+    outcomeOf(keeper, new Control.Hold(true));
+    restoreAndGoOn();
+    assertThat(summaryOn(keeper, ward).charter().held()).isTrue();
+
+    outcomeOf(keeper, new Control.Hold(false));
+    assertThat(summaryOn(keeper, ward).charter().held()).as("once it is lifted").isFalse();
+
+    outcomeOf(keeper, new Control.Hold(true));
+    assertThat(summaryOn(keeper, ward).charter().held()).isTrue();
+  }
+
+  @Test
   void aKeeperWhoFoundedTheSuccessorIsStillReplaced() {
     restore(relay.backUp());
     outcomeOf(keeper, new Control.Hold(true));

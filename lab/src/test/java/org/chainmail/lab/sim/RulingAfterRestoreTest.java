@@ -155,6 +155,36 @@ class RulingAfterRestoreTest extends DisasterWard {
     assertThat(next.members()).containsKey(back.user());
   }
 
+  @Test
+  @KnownIssue(failsAt = "the rights that were saved last")
+  void someoneWhoWasDemotedAndPromotedAgainEndsAsAnAdmin() {
+    Control promotion =
+        new Control.Members(List.of(), List.of(new Control.Seat(sister.user(), true)));
+    change(doctor, promotion);
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    doctor.run(
+        it ->
+            it.conversation(ward)
+                .changeRights(
+                    List.of(new Control.Seat(sister.user(), false)), it.newSendId(), noted()));
+    settle();
+    change(doctor, promotion);
+    switchOff(doctor);
+    restore(backup);
+    wake(sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(sister, ward).isAdmin(sister.user())).isTrue();
+    assertThat(summaryOn(sister, newestOn(sister)).isAdmin(sister.user()))
+        .as("the rights that were saved last")
+        .isTrue();
+  }
+
   private static Control seating(SimulatedDevice device) {
     return new Control.Members(List.of(), List.of(new Control.Seat(device.user(), false)));
   }

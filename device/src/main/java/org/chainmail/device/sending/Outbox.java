@@ -12,6 +12,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
@@ -24,6 +25,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.keys.Titles;
 import org.chainmail.device.receiving.Crossings;
+import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
@@ -653,6 +655,19 @@ public final class Outbox {
     } else if (gap.isAnswered(membershipCheck) && gap.isLevel()) {
       boolean revoked = state.view().access().revoked().contains(state.device());
       outcomes.refuseAll(revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER, _ -> true);
+    } else if (gap.isAnswered(membershipCheck) && gap.isCurrent() && state.isRestored()) {
+      awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()));
+    }
+  }
+
+  /** The witness shows that the user was added again, in an entry that may never be handed back. */
+  private void awaitLostAddition(Standing.Owed owed) {
+    long leftMillis = owed.sinceMillis() + Intake.OVERDUE_MILLIS - steps.wallMillis();
+    if (leftMillis > 0) {
+      task.in(leftMillis);
+    } else {
+      var _ = endThoseThatStay();
+      refuseAll(Refusal.NOT_A_MEMBER);
     }
   }
 

@@ -163,6 +163,24 @@ class AddedAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void theSendsOfOneWhoseReturnWasLostEnd() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    suspend(nurse);
+    List<Long> backup = relay.backUp();
+    switchOff(doctor);
+    add(nurse);
+    switchOff(sister);
+    restore(backup);
+    outcomes.clear();
+
+    wake(nurse);
+    post(nurse, Content.of("noted"));
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
   void aFormerMemberIsStillRefusedUnderTheOldId() {
     change(sister, new Control.Members(List.of(nurse.user()), List.of()));
     restoreAndGoOn();

@@ -28,7 +28,8 @@ It probes, and closes the shard if all are behind. A later term no longer makes 
 
 **Test.** `RolledBackTest.replicasThatNeverRestartedCloseOnceTheRecordShowsThemAllBehind`, with a stand-in for the witness. No real machine was resumed.
 
-**Still open.** A send that is saved before the resumed leader has reached a witness reuses an index. Closing that needs a round trip before each proposal as well, and was not built.
+**Still open.** A send that is saved before the resumed leader has reached a witness reuses an index. A round trip before each proposal would narrow that, and cannot close it.
+A resumed leader that reaches no witness holds the same bytes as one that was only paused while its witness died, and that one must go on. `ResumedMemoryTest` is the known issue.
 
 ## A witness whose log is damaged
 

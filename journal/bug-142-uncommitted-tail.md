@@ -15,5 +15,8 @@
 **A leader that crashed** never saw its term end, and kept such a tail if no witness had heard of a later term. Its vote for itself now counts as reason for doubt (`norIsWhatALeaderHadNotCommittedWhenItCrashed`).
 What the witnesses know to be committed is kept, and they now hear of each commit before its receipt. So a cut drops saved entries only if the witnesses were down or lost too. A backup by 0.3.0 does not say what was committed, and is taken whole.
 
+**Both stay open,** as `DoubtfulTailTest`. The survivor's disk is the same whether or not its tail was committed, so either rule is wrong in one case. For a crashed leader we cut, since devices can give back what was saved, and nobody can take back a fork.
+For a backup we keep, since all of its log is in doubt. Syncing each commit before its receipt would settle the first, at a second sync in a row for every send. Doing so only while no witness answers would miss a witness that loses its disk. Neither was built.
+
 **That cut saved messages,** as an independent check by a model showed on real processes, in two ways. A leader that had yet to reach its witness took silence for ignorance. And a closed shard's own positions replaced those of the open one, and passed for a later term.
 A replica now closes only once it has heard the witnesses, or a probe has brought their words, and a closed shard lodges under another number (`aCrashedLeaderCutsNothingThatAWitnessWhichIsLateKnowsOf`, `aLatecomerLosesNothingThatItsMachineHadYetToSync`). So a latecomer waits for the witnesses too.

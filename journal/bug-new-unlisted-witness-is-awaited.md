@@ -14,4 +14,5 @@ The answer comes over the device's own connection to the authority, so a relay c
 
 **Cost.** While the witness is down, devices ask the authority: each at most every 5 s while it waits for something, and else every ten minutes.
 
-**Left.** A device stays with a witness that is unlisted and still answers. One that enrolled with no witness learns of one only after it has run for ten minutes.
+**Left.** A device stays with a witness that is unlisted and still answers (`WitnessTroubleTest`, as a known issue), so the operator must stop or revoke it. A witness does not know the address by which it is listed, so it cannot step down itself.
+Devices could ask the authority at every start and now and then. That would put all of them on it after each outage, and was not built. One that enrolled with no witness learns of one only after it has run for ten minutes.

@@ -46,6 +46,7 @@ final class ResumeCommand extends ClusterCommands.Change {
     try (AuthorityClient authority = connect(session.target())) {
       if (waiting(status, authority).isEmpty()) {
         tell("No closed shard waits for this.");
+        repeatNotices(status, authority);
         return Exit.DONE;
       }
       long stores =
@@ -69,6 +70,19 @@ final class ResumeCommand extends ClusterCommands.Change {
           session,
           limit,
           now -> now.getShardsList().stream().noneMatch(ShardStatus::getAwaitsResumption));
+    }
+  }
+
+  /**
+   * A closed shard may have been restored again by itself, and devices act only on a new notice.
+   */
+  private void repeatNotices(ClusterStatus status, AuthorityClient authority) throws IOException {
+    Map<Integer, Integer> successors = new TreeMap<>();
+    notices(authority).forEach(notice -> successors.put(notice.shard(), notice.successorShard()));
+    successors.keySet().retainAll(shards(status, true));
+    if (!successors.isEmpty()) {
+      authority.announceRestore(successors);
+      tell("Devices will hand back again whatever the closed shards lack.");
     }
   }
 

@@ -74,7 +74,7 @@ class RestoreIT {
       assertThat(ward.onCluster("cluster", "resume").succeeds().err())
           .contains("shard 2 go on in shard");
       assertThat(ward.onCluster("cluster", "resume").succeeds().err())
-          .contains("No closed shard waits");
+          .contains("No closed shard waits", "Devices will hand back again");
       assertThat(ward.onCluster("cluster", "status").succeeds().out())
           .doesNotContain("DATA LOST", "MAY LACK")
           .contains("closed by a restore");

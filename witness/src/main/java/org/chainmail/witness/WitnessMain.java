@@ -62,7 +62,10 @@ public final class WitnessMain {
       Monitor.start(
           new InetSocketAddress(config.listen().getAddress(), metricsPort.get()),
           registry,
-          () -> mirror.whyNotReady().or(witness::whyNotReady));
+          () ->
+              mirror.isRevoked()
+                  ? Optional.of("its key is revoked, so give it a new identity")
+                  : mirror.whyNotReady().or(witness::whyNotReady));
     }
     LOG.info("Witness {} is listening on port {}", identity.name(), witness.port());
     RuntimeException failure = witness.failure().join();

@@ -26,6 +26,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
@@ -88,6 +89,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private volatile Consumer<Certificate> onCertified = _ -> {};
   private volatile List<HostAndPort> followed;
   private volatile boolean lacksRevocations;
+  private volatile boolean turnedAway;
   private volatile List<String> witnesses = List.of();
   private volatile boolean knowsWitnesses;
   private volatile @Nullable String trouble = "it has not been reached yet";
@@ -166,6 +168,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
                 + Objects.requireNonNullElse(trouble, "it is on its way"));
   }
 
+  /** Whether this server's own key is. The authority may hang up before it has sent that news. */
+  public boolean isRevoked() {
+    return turnedAway || directory.isRevoked(identity.certificate().id());
+  }
+
   /** Asks the authority that it follows, since a silent one before a takeover would hold it up. */
   public CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
     return AuthorityLink.askOnce(client, followed, identity.signer(), Route.DIRECT, request);
@@ -219,6 +226,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
               AuthorityLink.dial(client, authority, identity.signer(), Route.DIRECT))) {
         follow(link);
       } catch (IOException | RuntimeException e) {
+        turnedAway |= e instanceof Disconnect why && why.reason() == Disconnect.Reason.REVOKED;
         report(Objects.requireNonNullElse(e.getMessage(), e.toString()));
       }
     } while (!Uninterruptibles.awaitUninterruptibly(stopping, REDIAL_PAUSE));

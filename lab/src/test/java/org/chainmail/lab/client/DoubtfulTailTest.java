@@ -1,0 +1,132 @@
+package org.chainmail.lab.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.lab.client.Hospital.eventually;
+import static org.chainmail.lab.client.Hospital.get;
+import static org.chainmail.lab.client.Hospital.saved;
+import static org.chainmail.lab.client.Hospital.texts;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Credentials;
+import org.chainmail.client.Device;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.storage.Disk;
+import org.chainmail.lab.chaos.faults.Disks;
+import org.chainmail.lab.known.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Only a leader's log survives, and nothing says how much of its end was committed. */
+class DoubtfulTailTest {
+  @RegisterExtension final Hospital hospital = new Hospital(DoubtfulTailTest.class);
+
+  /** The lead must not move between the send and the crash. */
+  @Test
+  @KnownIssue(failsAt = "what the closed shard serves", atTimes = true)
+  void whatWasSavedWhileTheWitnessWasDownIsKept(@TempDir Path unsynced) throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.device("ann");
+    Credentials bens = hospital.enrol("ben");
+    Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    saved(ward.send("give dose"));
+    cluster.nodes().forEach(Server::stop);
+    for (Server node : cluster.nodes()) {
+      Disks.copy(replica(node, ward).resolve("machine"), unsynced.resolve(node.name()));
+    }
+    cluster.start(cluster.nodes());
+    cluster.awaitSettled();
+    cluster.witnesses().forEach(Server::kill);
+    saved(ward.send("stop dose"));
+    Server leader = leaderOf(ward);
+    ann.suspend();
+    leader.kill();
+    cluster.nodes().forEach(Server::kill);
+    // As if it had died within a quarter of a second, before its machine was synced again.
+    Disks.copy(unsynced.resolve(leader.name()), replica(leader, ward).resolve("machine"));
+    cluster.start(cluster.witnesses());
+
+    assertThat(servedFrom(leader, ward, bens))
+        .as("what the closed shard serves")
+        .contains("stop dose");
+  }
+
+  /** The send must reach the leader before that steps down. */
+  @Test
+  @KnownIssue(failsAt = "what the closed shard serves", atTimes = true)
+  void whatABackupByTheLastReleaseHoldsUncommittedIsNot() throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.device("ann");
+    Credentials bens = hospital.enrol("ben");
+    Credentials cleos = hospital.enrol("cleo");
+    Conversation ward =
+        get(ann.create("Ward 7", List.of(hospital.user("ben"), hospital.user("cleo"))));
+    Server leader = leaderOf(ward);
+    Device cleo =
+        hospital.open(
+            new Credentials(
+                cleos.signer(),
+                cleos.wrappingKey(),
+                cleos.anchor(),
+                List.of(leader.address()),
+                cleos.witnesses()),
+            new MemoryStore());
+    Conversation cleosWard = cleo.conversation(ward.id());
+    get(cleosWard.catchUp());
+    saved(cleosWard.send("good morning"));
+    ann.suspend();
+    cluster.nodes().stream().filter(node -> !node.equals(leader)).forEach(Server::kill);
+    var _ = cleosWard.send("give dose");
+    eventually(() -> statusOf(leader, ward).getState() != ReplicaStatus.State.LEADER);
+    cleo.suspend();
+    leader.kill();
+    // Release 0.3.0 copied the whole log.
+    Disks.delete(replica(leader, ward).resolve("machine"));
+    Path state = replica(leader, ward).resolve("state");
+    Disk.write(
+        state, Disk.read(state, ReplicaState.parser()).toBuilder().setRefilling(true).build());
+
+    assertThat(servedFrom(leader, ward, bens))
+        .as("what the closed shard serves")
+        .doesNotContain("give dose");
+  }
+
+  private List<String> servedFrom(Server survivor, Conversation ward, Credentials reader)
+      throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    for (Server node : cluster.nodes()) {
+      if (!node.equals(survivor)) {
+        Disks.delete(replica(node, ward));
+      }
+    }
+    cluster.start(cluster.nodes());
+    cluster.awaitSettled();
+    Device device = hospital.open(Hospital.withoutWitness(reader), new MemoryStore());
+    Conversation there = device.conversation(ward.id());
+    get(there.catchUp());
+    return texts(device, there);
+  }
+
+  private Server leaderOf(Conversation ward) {
+    LocalCluster cluster = hospital.cluster();
+    return cluster.server(cluster.awaitReady().getShards(ward.id().shard()).getLeader());
+  }
+
+  private ReplicaStatus statusOf(Server node, Conversation ward) {
+    return hospital.cluster().statusOf(node).getShards(ward.id().shard()).getReplicasList().stream()
+        .filter(replica -> replica.getNode().equals(node.name()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static Path replica(Server node, Conversation ward) {
+    return node.dataDir().resolve("shard-" + ward.id().shard());
+  }
+}

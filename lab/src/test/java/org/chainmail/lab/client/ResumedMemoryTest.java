@@ -1,0 +1,46 @@
+package org.chainmail.lab.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.lab.client.Hospital.eventually;
+import static org.chainmail.lab.client.Hospital.found;
+import static org.chainmail.lab.client.Hospital.get;
+import static org.chainmail.lab.client.Hospital.saved;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.lab.known.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes are resumed from snapshots that hold their memory. A pause stands in for the snapshot. */
+class ResumedMemoryTest {
+  @RegisterExtension final Hospital hospital = new Hospital(ResumedMemoryTest.class);
+
+  @Test
+  @KnownIssue(failsAt = "a send at an index that may have been used")
+  void nothingIsSavedUntilTheyHaveHeardWhatCameAfter(@TempDir Path folder) throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.device("ann");
+    Conversation ward = found(ann, hospital.device("ben"));
+    saved(ward.send("good morning"));
+    LodgedWord lostFuture = new LodgedWord(cluster, cluster.nodes().getFirst());
+    cluster.nodes().forEach(Server::pause);
+    lostFuture.lodge(ward.id().shard(), folder);
+    cluster.witnesses().forEach(Server::kill);
+    cluster.nodes().forEach(Server::resume);
+
+    Send give = ward.send("give dose");
+    eventually(() -> give.settled().isDone() || get(ward.summary()).status().isStopped());
+
+    assertThat(give.settled().getNow(Outcome.PENDING))
+        .as("a send at an index that may have been used")
+        .isNotInstanceOf(Outcome.Saved.class);
+  }
+}

@@ -57,6 +57,12 @@ final class ConversationFinder {
     return unlessAlsoARole(name, find(name, Use.WRITE));
   }
 
+  /** A repeat must not say that nothing was sent, since the first may land. */
+  Conversation toRepeatIn(String name, boolean afresh)
+      throws InterruptedException, ExecutionException {
+    return find(name, afresh ? Use.SEND_AFRESH : Use.WRITE);
+  }
+
   Conversation toSendAfreshTo(String name, boolean urgent)
       throws InterruptedException, ExecutionException {
     Conversation found = find(name, Use.SEND_AFRESH);
@@ -140,9 +146,11 @@ final class ConversationFinder {
 
   /** Where an index given with that name may count: an id names one part, and a title all. */
   static List<Conversation> partsNamed(Device device, String name, Conversation found) {
-    return WHOLE_ID.matcher(name).matches() || startsId(name, found.id())
-        ? List.of(found)
-        : Successors.partsOf(device, found);
+    return isIdOf(name, found) ? List.of(found) : Successors.partsOf(device, found);
+  }
+
+  static boolean isIdOf(String name, Conversation found) {
+    return WHOLE_ID.matcher(name).matches() || startsId(name, found.id());
   }
 
   /** The user has been shown messages there, and so can answer them by title. */

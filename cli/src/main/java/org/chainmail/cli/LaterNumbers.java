@@ -2,42 +2,56 @@ package org.chainmail.cli;
 
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Reading;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 
 /**
- * What is sent to the id of a part from before a restore is saved in a later part, under that
- * part's numbers. From then on, a number that is given with the old id can mean either.
+ * The id of a part from before a restore leads on to later parts, which have numbers of their own.
+ * Once it has been answered with those, a number that is given with it can mean either.
+ *
+ * @param name what the user gave for {@code named}
  */
-record LaterNumbers(DeviceAction action, Device device, Conversation named) {
+record LaterNumbers(DeviceAction action, Device device, String name, Conversation named) {
+  static final String THIS_PART =
+      "After a restore: INDEX counts in the part that CONV names, not in a later one.";
   private static final String GIVEN = "cli.later-numbers.";
 
-  void onSavedIn(Conversation part) {
-    if (!part.id().equals(named.id())) {
-      if (!wereGiven()) {
-        device.putNote(GIVEN + named.id(), new byte[0]).join();
-      }
-      action.tell(
-          "Numbers start again after a restore. That one counts in %s.".formatted(part.id()));
+  void onSavedIn(ConversationId part) {
+    if (onShown(part)) {
+      action.tell("Numbers start again after a restore. That one counts in %s.".formatted(part));
     }
   }
 
-  void refuseIfEither(long index) throws InterruptedException, ExecutionException {
-    if (!wereGiven()) {
+  /** True if the user has given an id, and that is another part's. */
+  boolean onShown(ConversationId part) {
+    boolean isLater = !part.equals(named.id()) && isById();
+    if (isLater && !wereGiven()) {
+      device.putNote(GIVEN + named.id(), new byte[0]).join();
+    }
+    return isLater;
+  }
+
+  /** {@code fits} is whether the command could be meant for a message. */
+  void refuseIfEither(long index, Predicate<Message> fits)
+      throws InterruptedException, ExecutionException {
+    if (!isById() || !wereGiven()) {
       return;
     }
     List<Conversation> parts = Successors.onFrom(device, named);
     Message earlier = Messages.at(action, List.of(named), index);
     for (Conversation part : parts.subList(1, parts.size())) {
-      Message later = Messages.in(action, part, index).orElse(null);
-      if (later != null
-          && later.author().equals(device.user())
-          && !standingFor(later).equals(standingFor(earlier))) {
+      Message later =
+          Messages.in(action, part, index)
+              .filter(it -> fits.test(Messages.completed(device, it)))
+              .orElse(null);
+      if (later != null && !standingFor(later).equals(standingFor(earlier))) {
         throw new CommandFailure(
-            "Numbers start again after a restore, so #%d could be either of these. Nothing was sent. Add --this-part for the first, or give the id of the second.\n%s\n%s"
+            "Numbers start again after a restore, so #%d could be either of these. Nothing was done. Add --this-part for the first, or give the id of the second.\n%s\n%s"
                 .formatted(index, Messages.origin(earlier), Messages.origin(later)));
       }
     }
@@ -47,6 +61,10 @@ record LaterNumbers(DeviceAction action, Device device, Conversation named) {
   private Hash standingFor(Message message) {
     Conversation part = device.conversation(message.conversation());
     return new Reading(device, part).latest(message, List.of()).standing().hash();
+  }
+
+  private boolean isById() {
+    return ConversationFinder.isIdOf(name, named);
   }
 
   private boolean wereGiven() {

@@ -2,11 +2,14 @@ package org.chainmail.cli;
 
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
+import org.chainmail.client.content.Content;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that act on one message. */
@@ -20,8 +23,14 @@ final class MessageCommands {
     @Parameters(index = "1", paramLabel = "INDEX", description = "The message's number.")
     long index;
 
-    final Message messageIn(Device device, Conversation found)
+    @Option(names = "--this-part", description = LaterNumbers.THIS_PART)
+    boolean thisPart;
+
+    final Message messageIn(Device device, Conversation found, Predicate<Message> fits)
         throws InterruptedException, ExecutionException {
+      if (!thisPart) {
+        new LaterNumbers(this, device, name, found).refuseIfEither(index, fits);
+      }
       return Messages.at(this, ConversationFinder.partsNamed(device, name, found), index);
     }
   }
@@ -31,7 +40,7 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
-      Message urgent = messageIn(device, conversation);
+      Message urgent = messageIn(device, conversation, it -> Messages.asksForAnswer(device, it));
       Send send = Messages.acknowledge(device, conversation, urgent);
       int status = report(send, send.await(patience));
       Messages.cautionsAbout(this, device, urgent).forEach(this::tell);
@@ -47,7 +56,8 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = find(device, name);
-      Message message = messageIn(device, conversation);
+      Message message =
+          messageIn(device, conversation, it -> it.content().flatMap(Content::file).isPresent());
       Messages.saveFile(device, message, file);
       Messages.cautionsAbout(this, device, message).forEach(this::tell);
       print("Wrote " + file + ".", new JsonObject().put("file", file));

@@ -61,7 +61,7 @@ final class Messages {
   }
 
   /** As readers are shown it. */
-  private static Message completed(Device device, Message message) {
+  static Message completed(Device device, Message message) {
     if (message.content().flatMap(Content::version).isEmpty()) {
       return message;
     }
@@ -71,9 +71,13 @@ final class Messages {
         .completed(message);
   }
 
+  static boolean asksForAnswer(Device device, Message message) {
+    return message.content().filter(Content::urgent).isPresent()
+        && !message.author().equals(device.user());
+  }
+
   static Send acknowledge(Device device, Conversation named, Message message) {
-    if (completed(device, message).content().filter(Content::urgent).isEmpty()
-        || message.author().equals(device.user())) {
+    if (!asksForAnswer(device, completed(device, message))) {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
     return named.acknowledge(message);

@@ -73,6 +73,10 @@ final class OutboxCommand extends DeviceAction {
           Wording.json(conversation.id(), one.id(), outcome)
               .put("text", text)
               .put("change", one.isChange()));
+      if (outcome instanceof Outcome.Saved saved) {
+        new LaterNumbers(this, device, name, conversation)
+            .onSavedIn(saved.receipt().conversation());
+      }
       status = Math.max(status, Exit.of(outcome));
       if (clear && (outcome instanceof Outcome.Refused || outcome.equals(Outcome.UNKNOWN))) {
         conversation.dismiss(one.id());

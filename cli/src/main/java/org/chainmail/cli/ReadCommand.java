@@ -53,6 +53,10 @@ final class ReadCommand extends DeviceAction {
     }
     Conversation conversation = find(device, name);
     boolean caughtUp = catchesUp(conversation);
+    if (!json) { // Each line of JSON names its part.
+      new LaterNumbers(this, device, name, conversation)
+          .onShown(Successors.onFrom(device, conversation).getLast().id());
+    }
     if (from != null) {
       // In the oldest part, a position from a later one repeats messages but skips none.
       List<Conversation> parts = ConversationFinder.partsNamed(device, name, conversation);

@@ -20,6 +20,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,10 +74,7 @@ final class SendCommand extends DeviceAction {
   @Option(names = "--correct", paramLabel = "INDEX", description = "Replace that message of yours.")
   @Nullable Long correct;
 
-  @Option(
-      names = "--this-part",
-      description =
-          "After a restore: INDEX counts in the part that CONV names, not in a later one.")
+  @Option(names = "--this-part", description = LaterNumbers.THIS_PART)
   boolean thisPart;
 
   @Option(
@@ -88,6 +86,7 @@ final class SendCommand extends DeviceAction {
   private record InFlight(@Nullable Send send, long sentNanos) {}
 
   private long lastSaved = -1;
+  private @Nullable ConversationId lastSavedIn;
 
   @Override
   int run(Device device) throws Exception {
@@ -96,21 +95,19 @@ final class SendCommand extends DeviceAction {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
     SendOptions chosen = options();
-    Conversation named =
-        reply == null && correct == null
-            ? new ConversationFinder(this, device).toSendAfreshTo(name, urgent)
-            : findToWrite(device, name);
+    Conversation named = findNamed(device);
     Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
         feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);
-    LaterNumbers laterNumbers = new LaterNumbers(this, device, named);
+    LaterNumbers laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);
       List<Conversation> parts = ConversationFinder.partsNamed(device, name, named);
       Long cited = correct != null ? correct : reply;
-      if (cited != null && parts.size() == 1 && !thisPart && !isRepeat(device)) {
-        laterNumbers.refuseIfEither(cited);
+      if (cited != null && !thisPart && !isRepeat(device)) {
+        laterNumbers.refuseIfEither(
+            cited, it -> correct == null || it.author().equals(device.user()));
       }
       status = reportWithin(patience, message.send(this, device, parts, options));
     } else {
@@ -128,14 +125,21 @@ final class SendCommand extends DeviceAction {
     }
     conversation = Successors.onFrom(device, conversation).getLast();
     new Reminders(this, device, conversation).tellAuthor();
-    if (lastSaved >= 0) {
-      if (ConversationFinder.partsNamed(device, name, named).size() == 1) {
-        laterNumbers.onSavedIn(conversation);
-      }
+    if (lastSavedIn != null) {
+      laterNumbers.onSavedIn(lastSavedIn);
       checkCrossing(conversation);
       tellOfAudience(conversation);
     }
     return conclude(conversation, status);
+  }
+
+  private Conversation findNamed(Device device) throws Exception {
+    boolean afresh = reply == null && correct == null;
+    ConversationFinder finder = new ConversationFinder(this, device);
+    if (isRepeat(device)) {
+      return finder.toRepeatIn(name, afresh);
+    }
+    return afresh ? finder.toSendAfreshTo(name, urgent) : finder.toWriteTo(name);
   }
 
   private boolean isRepeat(Device device) {
@@ -150,6 +154,7 @@ final class SendCommand extends DeviceAction {
     Outcome outcome = send.await(limit);
     if (outcome instanceof Outcome.Saved saved) {
       lastSaved = saved.index();
+      lastSavedIn = saved.receipt().conversation();
     }
     return report(send, outcome);
   }

@@ -178,5 +178,10 @@ class RestoreIT {
         .filteredOn(message -> message.hasNonNull("corrected_by"))
         .extracting(message -> message.get("body").asText())
         .containsExactly("old first", "old second");
+
+    ward.as("bob", "read", old).succeeds();
+    assertThat(ward.as("bob", "send", old, "which?", "--reply=1").exitsWith(Exit.ERROR).err())
+        .containsSubsequence("#1 could be either", old, next);
+    ward.as("bob", "save", old, "2", "unambiguous.txt").succeeds();
   }
 }

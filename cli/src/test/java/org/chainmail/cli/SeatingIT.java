@@ -143,9 +143,12 @@ class SeatingIT {
 
   @Test
   void aNameThatIsBothATitleAndARoleLeadsToNeither() {
-    ward.onCluster("authority", "role", "Outreach", "--people=cy").succeeds();
     String titled = ward.create("bob", "Outreach", "ann");
+    String[] early = {"send", "Outreach", "early", "--urgent", "--id=" + "cd".repeat(16)};
+    ward.as("bob", early).succeeds();
+    ward.onCluster("authority", "role", "Outreach", "--people=cy").succeeds();
 
+    assertThat(ward.as("bob", early).succeeds().out()).contains("saved at 1");
     assertThat(ward.as("bob", "send", "Outreach", "bed 9", "--urgent").exitsWith(Exit.ERROR).err())
         .contains("names both a role and a conversation", titled);
     String refusal = ward.as("bob", "send", "Outreach", "bed 9").exitsWith(Exit.ERROR).err();
@@ -153,7 +156,7 @@ class SeatingIT {
     ward.as("bob", "send", call, "bed 9").succeeds();
 
     assertThat(Ward.texts(ward.read("cy", call))).containsExactly("bed 9");
-    assertThat(ward.read("ann", titled)).isEmpty();
+    assertThat(Ward.texts(ward.read("ann", titled))).containsExactly("early");
   }
 
   private static Typed seat(String... rows) throws IOException {

@@ -8,6 +8,8 @@
 
 **Fix.** A device whose push has failed is a file in `owed/` until the push ends, and a standby copies those. Calls, armed wakings and owed pushes resume after the subscriptions.
 
-**Test.** `WakingTest.aPushThatIsBeingTriedAgainOutlastsARestart`. The order at a takeover has no test.
+The next check stopped the authority while a push was unanswered, and lost that. A clean stop now stores every push that is under way or waits.
 
-**Cost.** A file for each failing push. One that has yet to be tried at all is still lost in a crash.
+**Test.** `PushQueueTest.aPushThatIsUnansweredAtAStopIsOwed`, and `WakingTest.aPushThatIsBeingTriedAgainOutlastsARestart`. The order at a takeover has no test.
+
+**Cost.** A file for each failing push. One that has yet to fail is still lost in a crash.

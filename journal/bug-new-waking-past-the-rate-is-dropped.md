@@ -8,6 +8,6 @@
 
 **Fix.** The waiting is at the authority. `WakingPace` merges a frequent asker's wakings for 5 s, and refuses none. Calls on roles and armed wakings are taken at once, within their limits of 100 each.
 
-**Test.** `WakingTest.aWakingAndACallThatComePastTheRateStillGo`. It replaces the assertion that the 61st request is refused.
+**Test.** `WakingTest.aWakingAndACallThatComePastTheRateStillGo`. A second reader found that looser than the assertion that it replaced, that the 61st request is refused, so `WakingPaceTest` now asserts the rate.
 
 **Cost.** Wakings that wait are in memory, as the queue of pushes is. The number of requests that open calls is no longer limited by the minute.

@@ -44,6 +44,9 @@ final class PushQueue implements AutoCloseable {
     /** From the start of a push until the next may go. */
     boolean busy;
 
+    /** From the start of a push until its answer. */
+    boolean unanswered;
+
     int failures;
   }
 
@@ -127,6 +130,7 @@ final class PushQueue implements AutoCloseable {
         return; // Another asker's turn came first.
       }
       phone.busy = true;
+      phone.unanswered = true;
       served = Set.copyOf(phone.askers);
       phone.askers.clear();
     }
@@ -134,6 +138,7 @@ final class PushQueue implements AutoCloseable {
       Optional<Duration> retry = push(device, phone.failures);
       retry.ifPresentOrElse(_ -> owed.add(device), () -> owed.remove(device));
       synchronized (this) {
+        phone.unanswered = false;
         phone.failures = retry.isPresent() ? phone.failures + 1 : 0;
         retry.ifPresent(_ -> phone.askers.addAll(served));
       }
@@ -193,7 +198,13 @@ final class PushQueue implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    phones.forEach(
+        (device, phone) -> {
+          if (phone.unanswered || !phone.askers.isEmpty()) {
+            owed.add(device);
+          }
+        });
     threads.shutdownNow();
     sender.close();
   }

@@ -135,6 +135,7 @@ public final class Waker implements AutoCloseable {
 
   @Override
   public void close() {
+    pace.flush();
     queue.close();
     timer.shutdownNow();
   }

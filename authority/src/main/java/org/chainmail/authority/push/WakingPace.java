@@ -43,6 +43,11 @@ final class WakingPace {
     }
   }
 
+  /** Passes on all that waits. */
+  synchronized void flush() {
+    List.copyOf(waiting.keySet()).forEach(asker -> wake.accept(asker, take(asker)));
+  }
+
   private synchronized void putOff(UserId asker, List<UserId> users) {
     if (!waiting.containsKey(asker)) {
       Runnable due = () -> wake.accept(asker, take(asker));

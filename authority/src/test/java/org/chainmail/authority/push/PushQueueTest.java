@@ -100,6 +100,18 @@ class PushQueueTest {
     await().until(() -> count("refused") == 1 && count("taken") == 1);
   }
 
+  @Test
+  void aPushThatIsUnansweredAtAStopIsOwed() throws Exception {
+    OwedPushes owed = new OwedPushes(folder.resolve("owed"));
+    assertThat(owed.all()).isEmpty();
+    queue.add("ada", ben);
+    service.next();
+
+    queue.close();
+
+    assertThat(owed.all()).containsExactly(ben);
+  }
+
   /** Fills every place, and gives one of the pushes that hold them. */
   private Push flood() throws InterruptedException {
     strangers.forEach(device -> queue.add("flooder", device));

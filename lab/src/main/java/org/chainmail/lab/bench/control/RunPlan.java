@@ -7,7 +7,6 @@ import org.chainmail.lab.workload.Workload;
 
 /** What every process of a run derives from its assignment. */
 public record RunPlan(Assignment assignment, Population population) {
-  private static final long REHEARSAL_GRACE_MICROS = 1_000_000;
 
   /** Each costs as much as 25 others. This share gives the whole hospital 300. */
   private static final int DEVICES_PER_FULL_DEVICE = 499;
@@ -71,7 +70,6 @@ public record RunPlan(Assignment assignment, Population population) {
 
   /** When anything still owed counts as infinitely late. */
   public long deadlineMicros() {
-    return workload().endMicros()
-        + (assignment.getRehearsal() ? REHEARSAL_GRACE_MICROS : Workload.GRACE_MICROS);
+    return workload().endMicros() + Workload.GRACE_MICROS;
   }
 }

@@ -105,10 +105,10 @@ class Pipe:
 
 
 class Seating:
-    def __init__(self, pipe: Pipe, state_file: Path) -> None:
+    def __init__(self, pipe: Pipe, state_file: Path, wards: dict[str, Ward]) -> None:
         self.pipe = pipe
         self.file = state_file
-        self.wards: dict[str, Ward] = json.loads(state_file.read_bytes()) if state_file.exists() else {}
+        self.wards = wards
         self.troubled: set[str] = set()
 
     def save(self) -> None:
@@ -200,8 +200,9 @@ def as_login(text: str) -> str:
     return text.strip().replace("\u2019", "'").lower()
 
 
-def read_seats(file: Path) -> Seats:
+def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
     seats: Seats = defaultdict(dict)
+    half_rows: dict[str, tuple[str, str]] = {}
     with file.open(encoding="utf-8-sig", newline="") as text:
         first = text.readline()
         separator = max(",;\t", key=first.count)
@@ -226,6 +227,17 @@ def read_seats(file: Path) -> Seats:
             if title and login:
                 admin = row.get("admin", "").strip().lower() == "yes"
                 seats[title][login] = admin or seats[title].get(login, False)
+            else:
+                half_rows[line] = title, login
+    leaving = [
+        (title, login)
+        for title in seats.keys() & known.keys()
+        for login in {*map(as_login, known[title]["listed"])} - seats[title].keys()
+    ]
+    for line, half in half_rows.items():
+        for title, login in leaving:
+            if half in ((title, ""), ("", login)):
+                raise csv.Error(f"{line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
     spellings: dict[str, str] = {}
     for title in seats:
         if (other := spellings.setdefault(title.casefold(), title)) != title:
@@ -234,11 +246,13 @@ def read_seats(file: Path) -> Seats:
 
 
 def main(staff_file: str, state_file: str, *command: str) -> None:
+    state = Path(state_file)
+    wards: dict[str, Ward] = json.loads(state.read_bytes()) if state.exists() else {}
     try:
-        seats = read_seats(Path(staff_file))
+        seats = read_seats(Path(staff_file), wards)
     except (OSError, UnicodeError, csv.Error) as problem:
         sys.exit(f"Nothing was changed, because {staff_file} cannot be read: {problem}")
-    seating = Seating(Pipe(command[0], list(command[1:])), Path(state_file))
+    seating = Seating(Pipe(command[0], list(command[1:])), state, wards)
     seating.record(seats)
     seating.found(seats)
     seating.seat(seats)

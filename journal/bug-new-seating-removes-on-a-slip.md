@@ -6,7 +6,7 @@
 
 **Cause.** Each slip hid a row or moved it to a new ward, and whoever has no row is removed.
 
-**Fix.** The list is refused if a quoted cell seems to hold other rows, a row lacks its login or ward cell, or two wards differ only in case.
+**Fix.** The list is refused if a quoted cell seems to hold other rows, a row lacks its login or ward cell, or two wards differ only in case. The next check still removed people with merged or empty cells, so a half-empty row is refused too if it could be that of someone who would be removed.
 
 **Test.** `SeatingIT.theExampleRemovesNobodyForASlipInTheList`.
 

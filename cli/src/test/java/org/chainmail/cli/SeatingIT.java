@@ -137,7 +137,14 @@ class SeatingIT {
         .contains("line 3 has too few cells");
     assertThat(seat("ann;Ward 4;", "bob;ward 4;", "cy;Ward 4;").exitsWith(Exit.ERROR).err())
         .contains("'Ward 4'", "'ward 4'");
-    assertThat(seat("ann;Ward 4", "", "bob;Ward 4;\"on\nleave\"", "cy;Ward 4;").succeeds().out())
+    for (String half : List.of("bob;;", ";Ward 4;")) {
+      assertThat(seat("ann;Ward 4;", half, "cy;Ward 4;").exitsWith(Exit.ERROR).err())
+          .contains("line 3 is half empty");
+    }
+    assertThat(
+            seat("ann;Ward 4", "porter;;", "", "bob;Ward 4;\"on\nleave\"", "cy;Ward 4;")
+                .succeeds()
+                .out())
         .isEmpty();
   }
 

@@ -163,7 +163,7 @@ class SeatingIT {
     ward.as("bob", "send", call, "bed 9").succeeds();
 
     assertThat(Ward.texts(ward.read("cy", call))).containsExactly("bed 9");
-    assertThat(Ward.texts(ward.read("ann", titled))).containsExactly("early");
+    assertThat(Ward.texts(ward.read("ann", titled))).containsExactly("[urgent] early");
   }
 
   private static Typed seat(String... rows) throws IOException {

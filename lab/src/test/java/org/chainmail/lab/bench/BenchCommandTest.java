@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.workload.Workloads;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +35,9 @@ class BenchCommandTest {
     assertThat(run.status()).as(out).isZero();
     JsonNode report = new ObjectMapper().readTree(json.toFile());
     for (String figure : Report.TIMES) {
-      assertThat(report.get(figure).get("count").asLong()).as("%s in %s", figure, out).isPositive();
+      assertThat(report.get(figure).get("count").asLong() > 0)
+          .as("whether there is any %s in %s", figure, out)
+          .isEqualTo(!figure.equals(Figures.MEMBERSHIP_REFUSED));
       assertThat(report.get(figure).get("unfinished").asLong())
           .as("%s in %s", figure, out)
           .isZero();

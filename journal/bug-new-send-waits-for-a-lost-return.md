@@ -8,6 +8,8 @@
 
 **Fix.** In a restored part they wait the usual 15 s for it. Then those that may have left are unknown, and the rest are refused.
 
+The first form told a revoked device that its user was no member (seed 7011157). It now gives the true reason.
+
 **Test.** `AddedAfterRestoreTest.theSendsOfOneWhoseReturnWasLostEnd`, which failed first.
 
 **Cost.** If the addition comes back later, she has to write them again.

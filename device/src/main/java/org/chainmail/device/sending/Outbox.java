@@ -653,22 +653,26 @@ public final class Outbox {
     } else if (events.mayBeSeatedLater()) {
       task.in(OTHER_PARTS_MILLIS);
     } else if (gap.isAnswered(membershipCheck) && gap.isLevel()) {
-      boolean revoked = state.view().access().revoked().contains(state.device());
-      outcomes.refuseAll(revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER, _ -> true);
+      outcomes.refuseAll(whyOut(), _ -> true);
     } else if (gap.isAnswered(membershipCheck) && gap.isCurrent() && state.isRestored()) {
       awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()));
     }
   }
 
-  /** The witness shows that the user was added again, in an entry that may never be handed back. */
+  /** The witness shows entries that may add the user again, and may never be handed back. */
   private void awaitLostAddition(Standing.Owed owed) {
     long leftMillis = owed.sinceMillis() + Intake.OVERDUE_MILLIS - steps.wallMillis();
     if (leftMillis > 0) {
       task.in(leftMillis);
     } else {
       var _ = endThoseThatStay();
-      refuseAll(Refusal.NOT_A_MEMBER);
+      refuseAll(whyOut());
     }
+  }
+
+  private Refusal whyOut() {
+    boolean revoked = state.view().access().revoked().contains(state.device());
+    return revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER;
   }
 
   private void launch(@Nullable Run run) {

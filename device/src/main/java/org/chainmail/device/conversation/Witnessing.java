@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.RulingProofs;
@@ -99,6 +100,7 @@ final class Witnessing {
     awaited.add(id);
     setUnkept(id, index, true);
     post(
+        conversations.get(id).state.steps(),
         id,
         index,
         subject,
@@ -122,9 +124,15 @@ final class Witnessing {
   }
 
   private void post(
-      ConversationId id, long index, ConversationId subject, long pause, Runnable then) {
+      Steps steps,
+      ConversationId id,
+      long index,
+      ConversationId subject,
+      long pause,
+      Runnable then) {
     RosterProof proof = proof(id, index).orElse(null);
-    Receipt head = conversations.get(subject).state.view().receipt();
+    // Taking it up would have someone who has left ask for its keys at every repeat.
+    Receipt head = Optional.ofNullable(conversations.view(subject)).map(View::receipt).orElse(null);
     if (proof == null || head == null || !heads.hasWitness()) {
       then.run(); // Only a device that has the old part can name its successor.
       return;
@@ -150,9 +158,16 @@ final class Witnessing {
             conversations.get(id).gap.refresh();
             conversations.get(subject).gap.refresh();
           }
-          Steps steps = conversations.get(id).state.steps();
           steps
-              .task(() -> post(id, index, subject, Math.min(2 * pause, LONGEST_PAUSE_MILLIS), then))
+              .task(
+                  () ->
+                      post(
+                          steps,
+                          id,
+                          index,
+                          subject,
+                          Math.min(2 * pause, LONGEST_PAUSE_MILLIS),
+                          then))
               .in(steps.jittered(pause));
         });
   }

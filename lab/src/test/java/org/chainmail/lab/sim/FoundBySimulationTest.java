@@ -162,6 +162,21 @@ class FoundBySimulationTest extends SimulatedWard {
   }
 
   @Test
+  void oneWhoLeftWithoutAKeyDoesNotAskForItWhileWaitingForTheWitness() {
+    switchOff(sister, doctor, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    change(tablet, new Control.Members(List.of(nurse.user()), List.of()));
+    settle();
+    assertThat(tablet.view(ward).orElseThrow().access().isMember(nurse.user())).isFalse();
+    int asked = tablet.requests();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(tablet.questionsSince(asked)).isEmpty();
+  }
+
+  @Test
   void aReplacementPhoneDoesNotDisownTheLostOnesLastMessage() {
     send(doctor, "give dose");
     doctor.revoke();

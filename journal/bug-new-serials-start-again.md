@@ -23,9 +23,9 @@ Such a list now has the old serial plus the number of leavers (`SalvageTest`, se
 **Returners.** Someone who left and came back after the backup was a leaver again, and lost even a phone that was enrolled after the restore. Devices held the departure, and nothing signed of the return.
 A return is now in the revocation list too, under a name that no device acts on (`SalvageTest` and `RestoredAuthorityTest`, both seen to fail first).
 
-**Both fixes had a flaw,** which an independent check by a model found. We had reasoned that a lost leaver always comes off the held rota too, so that two lists could never share a serial. A returner does not come off.
+**The two fixes together had a flaw,** which an independent check by a model found. We had reasoned that a lost leaver always comes off the held rota too, so that two lists could never share a serial. A returner does not come off.
 Two rotas then stood, devices changed the members back and forth, and calls were missed. A device now hands back a rota that ties with the one it is told of, and the authority signs a later one with those who are on both (`Decreer.settleTie`).
-And a returner kept the backup's listing, so a device that had seen them leave said so for good. They now get one that outranks it. `SalvageTest` has three cases, which failed first. No test has a device notice a tie by itself.
+`SalvageTest` has two cases, which failed first. No test has a device notice a tie by itself.
 
 **Wrong guess.** Ranking handovers by their dates needed no new field, but one wrong clock would have misdated every later one.
 

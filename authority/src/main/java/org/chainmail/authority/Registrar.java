@@ -144,24 +144,6 @@ final class Registrar {
                 .toList());
   }
 
-  /** Devices may hold the lost listing that made a returner a leaver, so theirs must outrank it. */
-  Optional<DirectoryChange.Builder> stayingAfter(Revocation departure) {
-    return directory
-        .staff()
-        .find(departure.subject().name())
-        .filter(known -> known.serial() <= departure.serial())
-        .map(
-            known ->
-                Listing.issue(
-                    known.user(),
-                    known.name(),
-                    known.department(),
-                    known.isService() ? Listing.Standing.SERVICE : Listing.Standing.STAFF,
-                    departure.serial() + 1,
-                    key))
-        .map(listing -> DirectoryChange.newBuilder().addListings(Protos.bytes(listing.encode())));
-  }
-
   private long listedAt(UserId user) {
     return directory.staff().find(user.name()).map(Staff.Member::serial).orElse(0L);
   }

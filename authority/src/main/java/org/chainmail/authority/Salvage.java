@@ -145,14 +145,10 @@ final class Salvage {
                       it -> it,
                       BinaryOperator.maxBy(Comparator.comparingLong(Revocation::serial)),
                       HashMap::new));
-      List<Revocation> undone =
-          leavers.values().stream()
-              .filter(
-                  it -> found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())))
-              .toList();
-      undone.forEach(it -> leavers.remove(it.subject()));
+      leavers
+          .values()
+          .removeIf(it -> found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())));
       List<DirectoryChange.Builder> step = new ArrayList<>();
-      undone.forEach(it -> registrar.stayingAfter(it).ifPresent(step::add));
       // In their own order, so that the list is most often the one that devices hold.
       for (List<Revocation> part :
           Lists.partition(List.copyOf(found.values()), REVOCATIONS_PER_RECORD)) {

@@ -250,17 +250,6 @@ class SalvageTest {
   }
 
   @Test
-  void aReturnersListingOutranksTheOneThatSaidTheyHadLeft() throws IOException {
-    hospital.operator().revokeLeaver(CY);
-    long left = directory().staff().find("cy").orElseThrow().serial();
-    order(Order.newBuilder().setUser("cy").setReturning(true));
-
-    handBack(restore());
-
-    assertThat(directory().staff().find("cy").orElseThrow().serial()).isGreaterThan(left);
-  }
-
-  @Test
   void ofTwoRotasWithOneSerialOnlyThoseOnBothStay() throws IOException {
     Rota rival = loseARotaWithoutAReturner();
     DirectoryChange.Builder held = restore();

@@ -89,14 +89,25 @@ public final class AddressBook {
     Known before = known.get(person.user());
     if (before != null
         && (news.serial < before.serial || person.name().equals(person.user().name()))) {
-      Person old = before.person;
-      Person.Reach reach = person.reach();
-      return put(
-          new Known(
-              new Person(old.user(), old.name(), old.department(), old.hasNamesake(), reach),
-              before.serial));
+      return putReach(before, person.reach());
     }
     return put(news);
+  }
+
+  /** Whether that changed anything. */
+  synchronized boolean learnHasDevice(UserId user) {
+    Known before = known.get(user);
+    return before != null
+        && before.person.reach() != Person.Reach.DEVICE
+        && putReach(before, Person.Reach.DEVICE);
+  }
+
+  private boolean putReach(Known before, Person.Reach reach) {
+    Person old = before.person;
+    return put(
+        new Known(
+            new Person(old.user(), old.name(), old.department(), old.hasNamesake(), reach),
+            before.serial));
   }
 
   private boolean put(Known entry) {

@@ -113,11 +113,30 @@ public final class ColleagueLookups {
         DirectoryLookups.lookup(members, Lookup.Detail.ABSENT),
         reply -> {
           Set<Person> concerned = new LinkedHashSet<>(learn(directory.described(reply), members));
+          learnWhoHasADevice(members, concerned);
           conversation.unconfirmed().forEach(user -> concerned.add(book.of(user, "")));
           conversation.partner().ifPresent(user -> concerned.add(book.of(user, "")));
           return Audience.of(self, conversation, List.copyOf(concerned));
         },
         result);
+  }
+
+  /** The answer names only the absent, so it also outdates what the book says of the rest. */
+  private void learnWhoHasADevice(List<UserId> asked, Set<Person> absent) {
+    Set<UserId> present = new HashSet<>(asked);
+    absent.forEach(person -> present.remove(person.user()));
+    boolean changed = false;
+    for (UserId user : present) {
+      changed |= book.learnHasDevice(user);
+    }
+    saveIf(changed);
+  }
+
+  private void saveIf(boolean changed) {
+    if (changed) {
+      store.putNote(NOTE, book.encode());
+      onChanged.run();
+    }
   }
 
   public void search(
@@ -179,10 +198,7 @@ public final class ColleagueLookups {
         changed |= book.learn(known, steps.nowMillis());
       }
     }
-    if (changed) {
-      store.putNote(NOTE, book.encode());
-      onChanged.run();
-    }
+    saveIf(changed);
     return asked.stream()
         .filter(it -> !unanswered.contains(it))
         .map(it -> book.of(it, ""))

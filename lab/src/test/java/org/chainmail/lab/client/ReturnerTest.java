@@ -12,6 +12,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
+import org.chainmail.client.Summary;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,21 @@ class ReturnerTest {
     assertThat(summary(ada, withBen).members()).containsKey(ben);
     assertThat(summary(ada, withGone).members()).doesNotContainKey(gone);
     eventually(() -> texts(back, withBen).contains("stop dose"));
+  }
+
+  @Test
+  void aSenderIsNoLongerToldThatAPartnerHasLeftOnceHeIsBack() {
+    Device ada = hospital.device("ada");
+    UserId ben = hospital.device("ben").user();
+    Summary chat = summary(ada, get(ada.create("", List.of(ben))));
+    hospital.order(authority -> authority.revokeLeaver(ben));
+    eventually(() -> !get(ada.colleagues().audience(chat)).absent().isEmpty());
+    Order returning = Order.newBuilder().setUser(ben.name()).setReturning(true).build();
+    hospital.order(authority -> authority.draft(List.of(returning)).apply());
+
+    hospital.device("ben");
+
+    assertThat(get(ada.colleagues().audience(chat)).cautions()).isEmpty();
   }
 
   @Test

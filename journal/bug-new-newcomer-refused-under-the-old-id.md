@@ -11,3 +11,5 @@
 **Tests.** `AddedAfterRestoreTest.aDeviceThatHasYetToHearOfHerSeatWritesUnderTheOldId` and `…ReadsUnderTheOldId`, both seen to fail. The warning has no test.
 
 **Cost.** While any shard is down, a former member's send to a restored ward expires, where it was refused at once.
+
+**Left.** An independent check by a model found that the send of someone who never was a member is not refused there, and waits until it expires. The shard gives her the same answer as it gives a member whose seat has yet to be handed back, and a refusal would stop that member's message. `soIsSomeoneWhoNeverWasOne` is expected to fail.

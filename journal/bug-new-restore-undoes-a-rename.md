@@ -10,6 +10,8 @@
 
 **Tests.** `TitleAfterRestoreTest.aRenameThatTheFounderHadNotSeenIsMadeAgain`, seen to fail, and the two after it. A race between the repeat and a new rename has a guard and no test.
 
+**A wrong guess.** At first the device repeated nothing if it already showed that title. It may have [taken it over](bug-new-successor-without-a-title.md) from the old part later than a colleague did, who then kept an older one. An independent check by a model suspected that, and `itReachesADeviceThatHadTakenOverTheTitleBeforeIt` failed.
+
 **Rejected.** Having each device take the title from the old part. A former admin and the relay could then rename the ward.
 
 **Left.** The old title stands until an admin's device is online, and for good if the rename's author has gone by then.

@@ -86,7 +86,6 @@ record Losses(Revocations revocations, AuthorityClock clock) {
             .orElse(null);
     if (renamed == null
         || renamed.title().isEmpty()
-        || renamed.title().equals(view.title())
         || !isPresentAdmin(state.user(), state)
         || !isFromPresentAdmin(renamed.roster().lastRename().orElseThrow(), state)) {
       return Optional.empty();

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -189,6 +190,22 @@ class AddedAfterRestoreTest extends DisasterWard {
     send(nurse, "hello");
 
     assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the outsider's send")
+  void soIsSomeoneWhoNeverWasOne() {
+    restoreAndGoOn();
+    SimulatedDevice stranger = enrol("stranger");
+    settle();
+    outcomes.clear();
+
+    send(stranger, "hello");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes)
+        .as("the outsider's send")
+        .containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
   }
 
   private SimulatedDevice addedWhileAway(boolean returns) {

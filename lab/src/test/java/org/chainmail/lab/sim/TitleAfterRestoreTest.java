@@ -99,6 +99,37 @@ class TitleAfterRestoreTest extends DisasterWard {
     assertThat(summaryOn(sister, newestOn(sister)).title()).isEqualTo("Ward 7");
   }
 
+  @Test
+  void itReachesADeviceThatHadTakenOverTheTitleBeforeIt() {
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(sister.user(), false))));
+    SimulatedDevice tablet = enrol("doctor");
+    settle();
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    rename(doctor, "Ward 8");
+    switchOff(doctor, tablet);
+    SimulatedDevice courier = enrol("sister");
+    settle();
+    suspend(courier);
+    doctor.start();
+    rename(doctor, "Ward 9");
+    switchOff(doctor);
+    restore(backup);
+    wake(courier, sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    tablet.start();
+    world.runFor(Duration.ofMinutes(1));
+    switchOff(tablet);
+    assertThat(summaryOn(sister, newestOn(sister)).title()).isEqualTo("Ward 8");
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(sister, newestOn(sister)).title()).as("in the end").isEqualTo("Ward 9");
+  }
+
   private void goOnWithoutTheRename() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);

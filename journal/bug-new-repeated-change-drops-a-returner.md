@@ -8,6 +8,8 @@
 
 **Fix.** A repeated change does too. So does a [repeated rename](bug-new-restore-undoes-a-rename.md), which had the same mistake from the day it was written.
 
+A later fix, which drops leavers from a chat that was once a ward, brought the bug back when the rename was handed back. A device now carries out no departure that an earlier part has settled.
+
 **Test.** `RulingAfterRestoreTest.aRepeatedChangeThatMakesAWardOfAChatKeepsSomeoneWhoHadReturned`, seen to fail for both.
 
 **Cost.** None.

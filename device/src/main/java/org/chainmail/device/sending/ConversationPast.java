@@ -12,6 +12,7 @@ import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
@@ -25,6 +26,13 @@ record ConversationPast(View newest, DeviceStore store) {
 
   boolean wasAWard() {
     return parts().anyMatch(ConversationPast::wasWard);
+  }
+
+  /** Whether an earlier part has settled the departure as that of someone who has returned. */
+  boolean hasSettled(Revocation departure) {
+    return earlier()
+        .map(chain -> chain.old().access())
+        .anyMatch(old -> old.isMember(departure.subject()) && !old.awaitsDeparture(departure));
   }
 
   /** False while an earlier part has yet to be fetched. */

@@ -132,9 +132,12 @@ public record Warrants(
   /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
   private Optional<Control> departures(ConversationState state) {
     View view = state.view();
-    List<Revocation> departures = revocations.departuresIn(view.access());
-    return departures.isEmpty()
-            || (view.isChat() && !new ConversationPast(view, state.store()).wasAWard())
+    ConversationPast past = new ConversationPast(view, state.store());
+    List<Revocation> departures =
+        revocations.departuresIn(view.access()).stream()
+            .filter(departure -> !past.hasSettled(departure))
+            .toList();
+    return departures.isEmpty() || (view.isChat() && !past.wasAWard())
         ? Optional.empty()
         : Optional.of(new Warrant.Departures(departures).change());
   }

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.Question;
 import org.chainmail.lab.sim.devices.SimulatedDevice;

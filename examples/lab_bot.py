@@ -136,7 +136,7 @@ class ResultsFile:
         except FileNotFoundError:
             return None  # It is being replaced.
         self.version = version
-        results = []
+        results: list[Result] = []
         for number, line in enumerate(lines if still else lines[:-1], 1):
             match [field.strip() for field in line.split("|")]:
                 case [""]:
@@ -145,7 +145,8 @@ class ResultsFile:
                     critical = Result(accession.upper(), f"{accession} {patient}: {value}", True)
                     # A writer may have stalled within the flag of a result that was posted before.
                     may_be_cut = number == len(lines) and "critical".startswith(flag.lower())
-                    is_critical = flag.lower() == "critical" or (may_be_cut and critical in known(critical.accession))
+                    is_cut = may_be_cut and known(critical.accession).count(critical) > results.count(critical)
+                    is_critical = is_cut or flag.lower() == "critical"
                     results.append(critical._replace(critical=is_critical))
                 case _ if line not in self.reported:
                     self.reported.add(line)

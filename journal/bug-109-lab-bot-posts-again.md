@@ -18,6 +18,7 @@ cannot be told from one that withdrew the second line, however long the bot wait
 and posts the last line again once the file has it. The 30 s now only keep that message rare. Saying nothing was weighed, but a withdrawn result would then stand.
 
 A writer that stalled within the flag `critical` also made the old result look new. A last line with no newline now counts as the result that was posted before.
+At first that made a further line with no flag urgent too, so it holds only if the file has lost that result (`ExampleBotsTest.aFurtherLineWithNoFlagAndNoNewlineIsNotUrgent`, which failed first).
 
 `ExampleBotsTest.aWriterThatStallsUnseenBeforeAnAmendmentDoesNotBringBackTheResult` and `norDoesOneThatStallsWithinItsFlag` failed first.
 `BotsIT.thePythonBotPostsEveryAmendmentHoweverTheFileChanges` had expected the earlier result in just this case, and now expects the doubt.

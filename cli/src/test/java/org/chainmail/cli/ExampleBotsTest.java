@@ -105,6 +105,15 @@ class ExampleBotsTest {
   }
 
   @Test
+  void aFurtherLineWithNoFlagAndNoNewlineIsNotUrgent() throws IOException {
+    postAResultAndItsAmendment();
+
+    replaceWithWhatWasWrittenLongAgo(HIGH + NORMAL + "A1|Bed 9|K 6.4|");
+
+    assertThat(next("send").get("urgent").asBoolean()).isFalse();
+  }
+
+  @Test
   void anAnswerOfUnknownFateIsGivenAgainUnderANewId() throws IOException {
     Files.writeString(folder.resolve("results"), "");
     startLabBot();

@@ -19,11 +19,11 @@ and a colleague at the same PC could read the drafts. The user's devices share n
 
 **Found by** an independent check by a model, which read the first and saw the second.
 
-**How it showed.** A PC whose clock jumped a month ahead deleted the unsent text of every locked stay. A revoked phrase was told that the authority "did not answer", and to try again.
+**How it showed.** A PC whose clock jumped a month ahead deleted the unsent text of every locked stay. One that was over 14 hours fast ended each sign-in at once. A revoked phrase was told that the authority "did not answer", and to try again.
 
 **Cause.** Text expired by the PC's clock alone. The authority's refusal closes the connection, and every close counted as silence.
 
-**Fix.** Text is deleted only during a sign-in whose certificate also shows that it is old. A revocation is reported as one.
+**Fix.** Text is deleted only during a sign-in whose certificate also shows that it is old. A sign-in ends by the hospital's time. A revocation is reported as one.
 
 **Tests.** In `SharedPcTest`, `unsentTextOutlastsAFastClockAndGoesOnceASignInShowsThatItIsOld` and `whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew`. Both failed first.
 

@@ -5,7 +5,7 @@ import { post } from "page/api.js";
 import { askToConfirm } from "page/dialogs/dialog.js";
 import { saveDraftsNow } from "page/draft.js";
 import { html } from "page/lit.js";
-import { state } from "page/state.js";
+import { now as hospitalTime, state } from "page/state.js";
 import { draftPreview, unsentIn } from "page/unsent.js";
 import { forgetStay, lockedStays } from "./locked-stays.js";
 import { oweSignOut } from "./provider.js";
@@ -82,7 +82,10 @@ export function watchStay(name, expiresAt) {
   };
   for (const use of ["pointerdown", "pointermove", "keydown", "wheel"])
     addEventListener(use, onActivity, { capture: true, passive: true });
-  setInterval(() => (countIdleMs() >= IDLE_MS || Date.now() >= expiresAt) && end(false), TICK_MS);
+  // If it seems over as it begins, this PC's clock is fast, and counts only once that is measured.
+  const seemedOver = Date.now() >= expiresAt;
+  const isOver = () => (!seemedOver || state.clockError > 0) && hospitalTime() >= expiresAt;
+  setInterval(() => (countIdleMs() >= IDLE_MS || isOver()) && end(false), TICK_MS);
 }
 
 function signOut() {

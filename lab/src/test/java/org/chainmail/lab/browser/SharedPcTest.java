@@ -125,11 +125,12 @@ class SharedPcTest extends BrowserTest {
     pc.page().clock().setSystemTime(Instant.now().plus(Duration.ofDays(40)).toEpochMilli());
     pc.page().reload();
     assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
-    pc.page().clock().setSystemTime(System.currentTimeMillis());
-    pc.page().reload();
     assertThat(pc.find(".entrance")).containsText("may not have been sent");
-    enter("Unlock");
+    enter("Sign in");
+    pc.page().clock().fastForward(10_000);
+    pc.send("Still signed in");
 
+    assertThat(pc.saved("Still signed in")).isVisible();
     assertThat(pc.message("Never left")).containsText("Not sent");
     assertThat(pc.page().evaluate("localStorage.getItem('sealed old')")).isNull();
   }

@@ -29,6 +29,9 @@ An urgent version that lands while the correction is on the wire is not seen, bu
 
 **What was weighed.** Arming every correction would hold each one for the authority, and call a role's backup for what was never urgent.
 
+**What went wrong.** It first waited until the device was level, which in a busy ward may be never. An independent check by a model saw corrections take 1.9 s there. It now waits only for the entries that it knew of
+(`UrgentSendTest.aCorrectionIsRepeatedThoughItsDeviceIsAlwaysJustBehindABusyWard`, which failed first).
+
 **Tests.** In `UrgentSendTest`, `suchACorrectionIsArmedToo` and `aCorrectionThatWasSealedBeforeTheUrgentVersionIsArmedWhenItsDeviceReturns`. Both failed first.
 
 **Cost.** A correction that is not urgent waits for a sync that is under way, and reads the entries since it was written. Other messages are not affected.

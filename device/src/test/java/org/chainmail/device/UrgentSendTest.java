@@ -19,6 +19,7 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 
 /** What the authority is told about an urgent message, and when. */
@@ -125,6 +126,30 @@ class UrgentSendTest {
 
     assertThat(nurse.texts).hasSize(2);
     assertThat(answerAuthority().getArmed(0).getUsersList()).containsExactly("nurse");
+  }
+
+  @Test
+  void aCorrectionIsRepeatedThoughItsDeviceIsAlwaysJustBehindABusyWard() {
+    Message first = firstVersion();
+    ward.relay.loses = DeviceFrame::hasAppend;
+    SendId send = send(doctor, Content.of("K 4.5").correcting(first));
+    ward.pass(Duration.ofSeconds(3));
+    ward.relay.loses = DeviceFrame::hasRead;
+    doctor.onTheWay =
+        frame -> {
+          RelayFrame.Builder ahead = frame.toBuilder();
+          if (frame.hasDelivery()) {
+            ahead.getDeliveryBuilder().setHead(frame.getDelivery().getHead() + 1);
+          }
+          return Optional.of(ahead.build());
+        };
+
+    for (int i = 0; i < 200; i++) {
+      nurse.send(id, "obs");
+      ward.pass(Duration.ofMillis(100));
+    }
+
+    assertThat(doctor.outcomes.get(send)).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

@@ -117,11 +117,14 @@ public final class Gap {
     return isOpen() && failures.failures() < FAILURES_PER_NODE;
   }
 
+  /** Whether this connection has told the device what it missed. */
+  public boolean isSynced() {
+    return listings.isSynced(state.id().shard());
+  }
+
   /** Whether the device has verified all that it has reason to think the relay has. */
   public boolean isCurrent() {
-    return listings.isSynced(state.id().shard())
-        && hasAllThereIs()
-        && !state.view().standing().isForked();
+    return isSynced() && hasAllThereIs() && !state.view().standing().isForked();
   }
 
   /**
@@ -147,7 +150,7 @@ public final class Gap {
 
   /** Whether a sync is under way that is likely to bring the missed pushes themselves. */
   public boolean awaitsReplay() {
-    return listings.isInStep(state.id().shard()) && !listings.isSynced(state.id().shard());
+    return listings.isInStep(state.id().shard()) && !isSynced();
   }
 
   public boolean isClosed() {

@@ -26,6 +26,8 @@ final class Arming {
   private final List<Outgoing> mayKeepUrgency = new ArrayList<>();
   private long goodUntilMillis;
   private long heldUntilMillis;
+  private long awaitedIndex = Long.MAX_VALUE;
+  private long caughtUpUntilMillis;
 
   Arming(ConversationState state, Task task, Wakes.Duties duties, List<Outgoing> sends) {
     this.state = state;
@@ -37,8 +39,7 @@ final class Arming {
 
   /** If not, the task is called when it may. */
   boolean mayLeave(Gap gap) {
-    // An urgent version may be among what a device missed while it was away.
-    if (!mayKeepUrgency.isEmpty() && !gap.isCurrent()) {
+    if (!mayKeepUrgency.isEmpty() && !hasCaughtUp(gap)) {
       task.in(CATCHING_UP_MILLIS);
       return false;
     }
@@ -57,6 +58,25 @@ final class Arming {
       task.at(heldUntilMillis);
     }
     return now >= heldUntilMillis;
+  }
+
+  /**
+   * An urgent version may be among what a device missed while it was away. In a busy ward it may
+   * never be level, so it waits only for what it knew of when it began to.
+   */
+  private boolean hasCaughtUp(Gap gap) {
+    long now = state.steps().nowMillis();
+    if (!gap.isSynced()) {
+      awaitedIndex = Long.MAX_VALUE;
+      caughtUpUntilMillis = 0;
+    } else if (now >= caughtUpUntilMillis) {
+      awaitedIndex = Math.min(awaitedIndex, gap.hinted());
+      if (state.view().head().index() >= awaitedIndex) {
+        awaitedIndex = Long.MAX_VALUE;
+        caughtUpUntilMillis = now + GOOD_FOR_MILLIS;
+      }
+    }
+    return now < caughtUpUntilMillis;
   }
 
   private void release() {

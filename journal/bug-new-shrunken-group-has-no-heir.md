@@ -8,6 +8,6 @@
 
 **Fix.** A conversation that was ever a ward acts on departures. A plain seat for someone who has departed is an addition (`Seats.asMeant`).
 
-**Test.** `LeaversAndHeirsTest`. Both cases failed first.
+**Test.** `LeaversAndHeirsTest`. Both cases failed first. A third, of the admin's seat, is expected to fail.
 
 **Cost.** Such a group drops a returner whose departure it had put off, as any ward does. A seat with an admin's rights is still refused in that moment and must be repeated, since a command may only have copied the rights from before the departure.

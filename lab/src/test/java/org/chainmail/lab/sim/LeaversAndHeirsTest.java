@@ -9,6 +9,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -39,6 +40,16 @@ class LeaversAndHeirsTest extends DisasterWard {
 
   @Test
   void aReturnerIsAddedThoughTheWardHadYetToDropThem() {
+    assertAReturnerIsAdded(false);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the addition")
+  void soAreTheyAsAnAdmin() {
+    assertAReturnerIsAdded(true);
+  }
+
+  private void assertAReturnerIsAdded(boolean admin) {
     change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
     switchOff(doctor, nurse);
     nurse.revoke();
@@ -48,13 +59,13 @@ class LeaversAndHeirsTest extends DisasterWard {
     relay.nodes().forEach(node -> node.machine().kill());
     settle();
     assertThat(sister.view(ward).orElseThrow().access().isMember(nurse.user())).isTrue();
-    List<Control.Seat> seat = List.of(new Control.Seat(nurse.user(), false));
+    List<Control.Seat> seat = List.of(new Control.Seat(nurse.user(), admin));
 
     sister.run(it -> it.conversation(ward).changeMembers(List.of(), seat, it.newSendId(), noted()));
     relay.nodes().forEach(SimulatedNode::start);
     world.runFor(Duration.ofMinutes(1));
 
-    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(outcomes.getFirst()).as("the addition").isInstanceOf(Outcome.Saved.class);
     assertThat(summaryOn(sister, ward).members()).containsKey(nurse.user());
   }
 }

@@ -6,8 +6,9 @@
 
 **Cause.** A send waits for those in earlier parts, which are found by following each founding back. A part that was not yet fetched ended that trail.
 
-**Fix.** While a part is missing, sends also wait for those in any other restored conversation, since that may come before it.
+**Fix.** While a part is missing, sends also wait for those in any restored conversation that dates from an earlier restore, since that may come before it.
 
 **Test.** `AddedAfterRestoreTest.noSendOvertakesOneThatWaitsBehindAPartThatIsYetToBeFetched`. Both cases failed first.
+The first fix left out a part that itself followed a missing one, so that two could not wait for each other. `noSendOvertakesOnADeviceThatHasOnlyEveryOtherPart` failed for that, and the order of the restore notices now prevents it.
 
-**Cost.** Until the part is fetched, a send can wait for one in an unrelated ward. If the waiting send's own part also follows one that is missing, the order can still be lost.
+**Cost.** Until the part is fetched, a send can wait for one in an unrelated ward.

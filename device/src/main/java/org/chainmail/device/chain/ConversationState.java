@@ -31,6 +31,7 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -243,14 +244,21 @@ public final class ConversationState {
         .isPresent();
   }
 
-  /** One that itself lacks a part is left out, or the two could wait for each other. */
+  /** It must date from an earlier restore, so no two wait for each other. */
   private boolean mayComeBefore(ConversationId other) {
-    return !other.equals(id)
-        && shared.isRestored.test(other)
+    return shared.isRestored.test(other)
         && Optional.ofNullable(shared.store.view(other))
             .filter(it -> !it.standing().isForked())
-            .filter(it -> OldChain.of(it, shared.store).filter(OldChain::lacksAPart).isEmpty())
+            .filter(it -> announcedAtMillis(it) < announcedAtMillis(view()))
             .isPresent();
+  }
+
+  private static long announcedAtMillis(View part) {
+    return part.origin()
+        .predecessor()
+        .flatMap(Control.Predecessor::notice)
+        .map(RestoreNotice::atMillis)
+        .orElse(Long.MIN_VALUE);
   }
 
   /** For the founding record, however it was verified. */

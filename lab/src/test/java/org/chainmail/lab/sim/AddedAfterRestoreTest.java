@@ -3,8 +3,10 @@ package org.chainmail.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -179,6 +181,37 @@ class AddedAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
+  void noSendOvertakesOnADeviceThatHasOnlyEveryOtherPart() {
+    switchOff(nurse);
+    restoreAndGoOn();
+    ConversationId second = newestOn(sister);
+    Set<ConversationId> hidden = new HashSet<>(Set.of(ward));
+    SimulatedDevice tablet = enrol("nurse");
+    tablet.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Question.conversationIn(Lie.parse(bytes)).filter(hidden::contains).isPresent()
+                ? List.of()
+                : List.of(bytes));
+    settle();
+    suspend(tablet);
+    post(tablet, second, Content.of("give dose"), PATIENT);
+    restoreAndGoOn();
+    hidden.add(newestOn(sister));
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    restoreAndGoOn();
+    add(nurse);
+    wake(tablet);
+
+    post(tablet, newestOn(sister), Content.of("stop dose"), PATIENT);
+    hidden.clear();
+    tablet.cutFrom(ServerRole.RELAY);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(wordsOn(doctor)).endsWith("give dose", "stop dose");
   }
 
   @Test

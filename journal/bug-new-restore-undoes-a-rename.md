@@ -12,6 +12,8 @@
 
 **A wrong guess.** At first the device repeated nothing if it already showed that title. It may have [taken it over](bug-new-successor-without-a-title.md) from the old part later than a colleague did, who then kept an older one. An independent check by a model suspected that, and `itReachesADeviceThatHadTakenOverTheTitleBeforeIt` failed.
 
+**A bug of the fix.** An independent check by a model, on real processes, had a second process on the folder read the repeat first. It took that for another copy's entry and refused a waiting send, or for a waiting rename, which it called saved and never made. A rename in a successor may now be a repeat, and counts as a send only if its title is that send's. `anotherProcessDoesNotMistakeItForTheSendThatWaits` was seen to fail for both.
+
 **Rejected.** Having each device take the title from the old part. A former admin and the relay could then rename the ward.
 
 **Left.** The old title stands until an admin's device is online, and for good if the rename's author has gone by then.

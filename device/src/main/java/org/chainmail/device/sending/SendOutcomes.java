@@ -21,6 +21,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
@@ -270,7 +271,8 @@ final class SendOutcomes {
   /** A device adds a rota's people and repeats what a restore lost, and may then have crashed. */
   private boolean mayBeChore(Entry entry) {
     Kind kind = entry.header().kind();
-    return (kind == Kind.MEMBERS || kind == Kind.HOLD)
+    boolean isSuccessor = state.view().access().charter().restored().isPresent();
+    return (kind == Kind.MEMBERS || kind == Kind.HOLD || (kind == Kind.RENAME && isSuccessor))
         && allPending().stream().noneMatch(send -> isCarriedBy(send, entry));
   }
 
@@ -322,8 +324,14 @@ final class SendOutcomes {
 
   private boolean isCarriedBy(Outgoing send, Entry entry) {
     return switch (send.intent()) {
-      case Outgoing.Retitle _ ->
-          (send.exposed() || isInherited(send)) && entry.header().kind() == Kind.RENAME;
+      case Outgoing.Retitle(String title) ->
+          (send.exposed() || isInherited(send))
+              && entry.header().kind() == Kind.RENAME
+              // Only a copy of the folder can lack the key that this device sealed it under.
+              && Sealing.openTitle(
+                      state.view().keyring().keys(), (Control.Rename) Control.of(entry))
+                  .map(title::equals)
+                  .orElse(true);
       case Outgoing.Post post ->
           send.id().equals(MessageBody.sendId(entry))
               || post.bodies().contains(entry.header().bodyHash());

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
+import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
@@ -128,6 +130,43 @@ class TitleAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(summaryOn(sister, newestOn(sister)).title()).as("in the end").isEqualTo("Ward 9");
+  }
+
+  @ParameterizedTest(name = "which is a rename too: {0}")
+  @ValueSource(booleans = {false, true})
+  void anotherProcessDoesNotMistakeItForTheSendThatWaits(boolean renames) {
+    goOnWithoutTheRename();
+    ConversationId next = newestOn(sister);
+    long head = summaryOn(sister, next).head().index();
+    doctor.setLie(
+        ServerRole.RELAY,
+        frame ->
+            isFrom(next, frame) && Lie.parse(frame).getDelivery().getHead() > head
+                ? List.of()
+                : List.of(frame));
+    doctor.start();
+    settle();
+    assertThat(summaryOn(sister, next).title()).isEqualTo("Ward 8");
+    SendId id = now(doctor, DeviceCore::newSendId);
+    doctor.run(
+        it -> {
+          if (renames) {
+            it.conversation(next).rename("Ward 9", id, SendWatcher.NONE);
+          } else {
+            it.conversation(next)
+                .send(Content.of("stop dose").toPayload(), PATIENT.withId(id), SendWatcher.NONE);
+          }
+        });
+    settle();
+
+    switchOff(doctor);
+    doctor.setLie(ServerRole.RELAY, List::of);
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    Optional<Outcome> outcome = now(doctor, it -> it.outcome(id));
+    assertThat(outcome).containsInstanceOf(Outcome.Saved.class);
+    assertThat(summaryOn(sister, next).title()).isEqualTo(renames ? "Ward 9" : "Ward 8");
   }
 
   private void goOnWithoutTheRename() {

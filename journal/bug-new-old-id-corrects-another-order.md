@@ -8,7 +8,7 @@
 
 **Fix.** `send` says which part its number counts in. `LaterNumbers` remembers that an old id has been answered with a later part's numbers. From then on an index that fits the user's message in both is refused, unless the two are versions of one message. `--this-part` chooses the old one.
 
-**What went wrong.** At first only `send` remembered, and only `send` refused. The next check got the same wrong dose from the number that `outbox` printed, and acknowledged the wrong call by one from `read`. Those now count too, and `acknowledge` and `save` refuse.
+**What went wrong.** At first only `send` remembered, and only `send` refused. The next check got the same wrong dose from the number that `outbox` printed, and acknowledged the wrong call by one from `read`. Those now count too, and `acknowledge` and `save` refuse. A third check found the same of a `read --follow` that was open through the restore, so `read` remembers as it prints each part.
 
 **Test.** `RestoreIT.anIndexNeverPicksBetweenTwoMessages`.
 

@@ -43,6 +43,8 @@ final class ReadCommand extends DeviceAction {
   private final AtomicBoolean unshared = new AtomicBoolean();
   private volatile boolean printedMessage;
 
+  private @Nullable LaterNumbers laterNumbers;
+
   @Override
   int run(Device device) throws Exception {
     if ((last != null && last < 0) || (from != null && from < 0)) {
@@ -53,10 +55,7 @@ final class ReadCommand extends DeviceAction {
     }
     Conversation conversation = find(device, name);
     boolean caughtUp = catchesUp(conversation);
-    if (!json) { // Each line of JSON names its part.
-      new LaterNumbers(this, device, name, conversation)
-          .onShown(Successors.onFrom(device, conversation).getLast().id());
-    }
+    laterNumbers = new LaterNumbers(this, device, name, conversation);
     if (from != null) {
       // In the oldest part, a position from a later one repeats messages but skips none.
       List<Conversation> parts = ConversationFinder.partsNamed(device, name, conversation);
@@ -110,6 +109,7 @@ final class ReadCommand extends DeviceAction {
     device.heads().check(conversation.id()).get(); // A fork freezes it before anything is shown.
     if (!json && Successors.partsOf(device, conversation).size() > 1) {
       out().println("--- Part " + conversation.id() + ": give this id with a number below ---");
+      Objects.requireNonNull(laterNumbers).onShown(conversation.id());
     }
     playback.startAt(start);
     printNew(playback, shown);

@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -214,7 +215,7 @@ public final class TranscriptParts implements Parts {
   }
 
   private static List<UserId> seated(MembershipChange change, List<UserId> among, boolean admin) {
-    Set<UserId> wanted = Set.copyOf(among);
+    Set<UserId> wanted = new HashSet<>(among);
     return change.added().stream()
         .filter(seat -> seat.admin() == admin && wanted.contains(seat.user()))
         .map(Control.Seat::user)

@@ -110,9 +110,17 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
     witnessed()
         .removalsAfter(lastHeld())
         .forEach(later -> later.removed().forEach(changed::remove));
+    List<UserId> demotedLater = witnessed().demotedAfter(lastHeld());
     return changed.isEmpty()
         ? List.of()
-        : SuccessorSeats.of(old).stream().filter(seat -> changed.contains(seat.user())).toList();
+        : SuccessorSeats.of(old).stream()
+            .filter(seat -> changed.contains(seat.user()))
+            .map(
+                seat ->
+                    demotedLater.contains(seat.user())
+                        ? new Control.Seat(seat.user(), false)
+                        : seat)
+            .toList();
   }
 
   /** The part that has the ward's newest rename, if its successor was founded without that. */

@@ -10,6 +10,8 @@
 
 **Tests.** `WitnessedPositionsTest.theShardsOfAnEarlierClusterAreKnownAndToldToTheWitnessesAgain` and `RolledBackTest.aShardOfAnEarlierClusterClosesOnlyAsItIsMadeAgain`. Both use a new call, so only the finder's script failed before the fix.
 
+**And back again,** as another such check found: the new cluster's words replaced the old one's, so snapshots of the old one then reopened its shard. A node now repeats those positions too, and they count for disks of any other cluster (`disksThatGoBackToAnEarlierClusterLearnHowFarItHadCome`, not run before the fix).
+
 **Not taken:** counting every cluster's word against every log. A cluster that had followed a trial would have closed at its upgrade.
 
 ## With the witness lost too, and backups that came one at a time
@@ -20,6 +22,6 @@
 
 **Test.** `BackupAfterInitTest`, for either order of terms. Both failed before the fix.
 
-**Left.** If the empty shard has by then logged more entries than the backup holds, in as late a term, it passes for the backup's future.
+**Left.** If the empty shard has by then logged more entries than the backup holds, in as late a term, it passes for the backup's future. That has no test yet. Telling them apart needs an id for each `init`, which must stay safe to repeat at any node.
 
 **Cost.** One optional field in a probe, and one in a replica's state.

@@ -61,3 +61,13 @@ With the fix the slowest change took 2.7 to 3.5 s. The slowest delivery is about
 |---|---|---|---|
 | `c3f85444` | 28.4, 32.5, 28.2 | 216, 904, 118 | 0.35 to 0.42 |
 | `0171b334` | 29.1, 31.6, 29.3 | 93, 399, 268 | 0.52 to 0.59 |
+
+Later, with `--history-cap 2000 --light --no-rehearsal --victim n1 --kill-at 90`, three runs of each in turn on 32 AMD EPYC cores. Each had 547,610 saved messages, all found on the relay, and no violation.
+The third of `765269c1` was called spoiled. Whether n1 led was not recorded.
+
+| Commit | Delivery p50, ms | p99 | p99 in the second of the kill | Longest stall | Relay cores | Witness cores |
+|---|---|---|---|---|---|---|
+| `c3f85444` | 27.9, 27.8, 27.9 | 255, 92, 220 | 1,530, 1,155, 1,562 | 381, 301, 302 | 3.41, 3.36, 3.41 | 0.36, 0.34, 0.34 |
+| `765269c1` | 29.1, 29.8, 29.4 | 302, 448, 171 | 1,645, 2,038, 1,409 | 566, 304, 336 | 3.53, 3.75, 3.59 | 0.53, 0.57, 0.54 |
+
+So the fixes cost about 1.5 ms at the median, 5% more of the relay's processors and 60% more of the witness's. The ranges of the p99 overlap.

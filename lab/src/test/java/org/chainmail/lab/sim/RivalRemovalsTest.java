@@ -11,6 +11,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -94,9 +95,19 @@ class RivalRemovalsTest {
 
   @Test
   void removalsThatHaveHadToQueueDoNotFallFurtherBehind() {
+    assertQueueStaysShort(90);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "removals that still wait")
+  void norDoThoseOfAdminsWhoAreFurtherAway() {
+    assertQueueStaysShort(200);
+  }
+
+  private void assertQueueStaysShort(int roundTripMillis) {
     SimulatedDevice[] admins =
         IntStream.range(0, 16)
-            .mapToObj(i -> start("admin" + i, 90))
+            .mapToObj(i -> start("admin" + i, roundTripMillis))
             .toArray(SimulatedDevice[]::new);
     found(2 * admins.length, admins);
 

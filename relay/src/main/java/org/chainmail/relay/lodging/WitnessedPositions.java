@@ -19,7 +19,6 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
@@ -117,12 +116,19 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   @Override
   public synchronized Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
     hasReplicas = true;
-    return waiting
-        ? Optional.empty()
-        : Optional.of(
-            furthest.column(shard).entrySet().stream()
-                .filter(word -> word.getKey().cluster.equals(founding))
-                .collect(Collectors.toMap(word -> word.getKey().node, Map.Entry::getValue)));
+    if (waiting) {
+      return Optional.empty();
+    }
+    Map<String, Position> words = new HashMap<>();
+    for (Source source : furthest.rowKeySet()) {
+      // The disks may have gone back to a cluster that another has since replaced.
+      Position word =
+          furthest.get(source, source.cluster.equals(founding) ? shard : EARLIER | shard);
+      if (word != null) {
+        words.merge(source.node, word, Positions::max);
+      }
+    }
+    return Optional.of(words);
   }
 
   @Override
@@ -143,9 +149,11 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   private void noteEarlierShards() {
     furthest.rowKeySet().stream()
         .filter(source -> !cluster.isEmpty() && !source.cluster.equals(cluster))
-        .flatMap(source -> furthest.row(source).keySet().stream())
+        .map(source -> Map.copyOf(furthest.row(source)))
         .toList()
-        .forEach(key -> raise(self(), EARLIER | (key & (EARLIER - 1)), Positions.START));
+        .forEach(
+            words ->
+                words.forEach((key, word) -> raise(self(), EARLIER | (key & (EARLIER - 1)), word)));
   }
 
   @Override

@@ -120,7 +120,20 @@ class WitnessedPositionsTest {
 
     node.lodge(CLUSTER, 1, NEAR);
     assertThat(node.existedBefore(CLUSTER, 1)).isFalse();
-    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(1, NEAR, 1 << 14, Positions.START));
+    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(1, NEAR, 1 << 14, FAR));
+  }
+
+  @Test
+  void disksThatGoBackToAnEarlierClusterLearnHowFarItHadCome() throws IOException {
+    Lodgement later =
+        new Lodgement(
+            self.certificate().subject(), ByteString.copyFromUtf8("later"), Map.of(1 << 14, FAR));
+    startWitness(0, ByteString.copyFrom(later.signedBy(self.signer())));
+    startWitness(1);
+    WitnessedPositions node = startNode();
+
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+    assertThat(node.lodged(CLUSTER, 0)).contains(Map.of("n1", FAR));
   }
 
   @Test

@@ -24,3 +24,5 @@ Slow turns were a wrong guess: they took about a second at most of any run of th
 A change is still slower than in 0.3.0. It is now [reported only once the witness has synced it](bug-035-removal-done-before-it-is-safe.md), which takes another round trip and the witness's batch of 80 ms.
 
 **Cost.** Messages wait one round trip for such a removal at its first try, and not at its second. [The figures](cost-of-the-fixes.md#a-ward-whose-members-keep-changing) show no clear cost at p99.
+
+**Since.** Later changes of timing left 10 or more removals waiting in `removalsThatHaveHadToQueueDoNotFallFurtherBehind`, which wants fewer. Its limit is unchanged, and it is marked as expected to fail, so no test now guards this fix.

@@ -8,8 +8,8 @@
 
 **Fix.** A device whose push has failed is a file in `owed/` until the push ends, and a standby copies those. Calls, armed wakings and owed pushes resume after the subscriptions.
 
-The next check stopped the authority while a push was unanswered, and lost that. A clean stop now stores every push that is under way or waits.
+The next check stopped the authority while a push was unanswered, and lost that. Storing it at `close` did not help, since a signal ends the authority without that. The file is now written before each push.
 
 **Test.** `PushQueueTest.aPushThatIsUnansweredAtAStopIsOwed`, and `WakingTest.aPushThatIsBeingTriedAgainOutlastsARestart`. The order at a takeover has no test.
 
-**Cost.** A file for each failing push. One that has yet to fail is still lost in a crash.
+**Cost.** A synced file for each push, which was not measured. One that still waits for its turn is lost if the authority stops.

@@ -38,7 +38,7 @@ final class ResumeCommand extends ClusterCommands.Change {
 
   @Override
   int run(Session session) throws IOException, InterruptedException {
-    ClusterStatus status = session.status();
+    ClusterStatus status = statusWhen(session, limit, ClusterStatus::getReady);
     if (!status.getReady()) {
       throw new CommandFailure(
           "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");

@@ -11,8 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The devices whose push has failed or was cut short, each a file, so that a restart does not drop
- * it.
+ * The devices whose push has begun and not ended, each a file, so that a restart does not drop it.
  */
 record OwedPushes(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(OwedPushes.class);

@@ -44,9 +44,6 @@ final class PushQueue implements AutoCloseable {
     /** From the start of a push until the next may go. */
     boolean busy;
 
-    /** From the start of a push until its answer. */
-    boolean unanswered;
-
     int failures;
   }
 
@@ -130,15 +127,16 @@ final class PushQueue implements AutoCloseable {
         return; // Another asker's turn came first.
       }
       phone.busy = true;
-      phone.unanswered = true;
       served = Set.copyOf(phone.askers);
       phone.askers.clear();
     }
+    owed.add(device);
     try {
       Optional<Duration> retry = push(device, phone.failures);
-      retry.ifPresentOrElse(_ -> owed.add(device), () -> owed.remove(device));
+      if (retry.isEmpty()) {
+        owed.remove(device);
+      }
       synchronized (this) {
-        phone.unanswered = false;
         phone.failures = retry.isPresent() ? phone.failures + 1 : 0;
         retry.ifPresent(_ -> phone.askers.addAll(served));
       }
@@ -201,7 +199,7 @@ final class PushQueue implements AutoCloseable {
   public synchronized void close() {
     phones.forEach(
         (device, phone) -> {
-          if (phone.unanswered || !phone.askers.isEmpty()) {
+          if (!phone.askers.isEmpty()) {
             owed.add(device);
           }
         });

@@ -113,7 +113,7 @@ public final class LostRights {
               || chain.old().access().revoked().contains(step.device()))) {
         disallow(step, demoted.contains(step.sender()) ? chain.seats() : List.of());
       } else if (step.needsAdmin() && successor.roster().cutoffs().upholds(step)) {
-        allow(step);
+        allow(step, new Repeats(chain));
         // A device that had no doubt of the role seats its rota unasked.
         doubtedRole.ifPresent(_ -> intruders.addAll(step.admitted()));
       }
@@ -139,12 +139,20 @@ public final class LostRights {
   }
 
   /** A change of rights may have been made before its admin knew of the loss, and undoes none. */
-  private void allow(RosterStep step) {
+  private void allow(RosterStep step, Repeats repeats) {
     seized = false;
-    step.admitted().forEach(demoted::remove);
-    step.promoted().forEach(demoted::remove);
-    Seats.usersAddedBy(step.control()).stream()
-        .filter(user -> !putOut.contains(user) || step.admitted().contains(user))
-        .forEach(intruders::remove);
+    for (Control.Seat seat : Seats.addedBy(step.control())) {
+      UserId user = seat.user();
+      boolean admitted = step.admitted().contains(user);
+      if (isEntitled(user) || repeats.mayBeSuperseded(seat, step)) {
+        continue;
+      }
+      if (admitted || step.promoted().contains(user)) {
+        demoted.remove(user);
+      }
+      if (admitted || !putOut.contains(user)) {
+        intruders.remove(user);
+      }
+    }
   }
 }

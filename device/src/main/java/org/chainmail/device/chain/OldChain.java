@@ -123,9 +123,10 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
             .toList();
   }
 
-  /** The part that has the ward's newest rename, if its successor was founded without that. */
+  /** The part that has the ward's newest rename, if its successor has yet to be given that. */
   public Optional<View> renamedUnseen() {
-    if (successor.rename().isPresent() || !KnownSuccessor.isChosen(successor, old, store)) {
+    if (!new Repeats(this).giveOnlySupersededTitles()
+        || !KnownSuccessor.isChosen(successor, old, store)) {
       return Optional.empty();
     }
     return old.roster().lastRename().isEmpty()
@@ -195,7 +196,7 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
     return users;
   }
 
-  private WitnessedLosses witnessed() {
+  WitnessedLosses witnessed() {
     return WitnessedLosses.of(old.id(), store);
   }
 
@@ -211,7 +212,7 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
         .findAny();
   }
 
-  private long lastHeld() {
+  long lastHeld() {
     return Math.max(lastAgreed, old.head().index());
   }
 }

@@ -1,15 +1,19 @@
 package org.chainmail.device.sending;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Repeats;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.Revocations;
@@ -59,7 +63,7 @@ record Losses(Revocations revocations, AuthorityClock clock) {
                     admin
                         && (!access.isMember(seat.user())
                             || access.isAdmin(seat.user()) != seat.admin()))
-            .filter(seat -> !isDecidedAnew(seat.user(), state))
+            .filter(seat -> !new Repeats(old).isDecidedAnew(seat.user()))
             .filter(
                 seat ->
                     old.lastNaming(seat.user())
@@ -69,11 +73,41 @@ record Losses(Revocations revocations, AuthorityClock clock) {
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
   }
 
-  /** Settling a return decides nothing, and the old chain may have undone a repeated removal. */
-  private static boolean isDecidedAnew(UserId user, ConversationState state) {
-    return state.roster().steps().stream()
-        .filter(step -> step.names(user) && !((Control.Members) step.control()).settlesAReturn())
-        .anyMatch(step -> !(step.warrant().orElse(null) instanceof Warrant.LostRemoval));
+  /**
+   * Repeats a removal or a demotion, though it changes nothing, if the next send gives that seat
+   * back. Every member can then tell that the send is a new decision.
+   */
+  Optional<Supplier<Optional<Control>>> toRestate(ConversationState state) {
+    Access access = state.view().access();
+    OldChain old = OldChain.of(state.view(), state.store()).orElse(null);
+    if (old == null || !access.isAdmin(state.user())) {
+      return Optional.empty();
+    }
+    Set<UserId> removed = new TreeSet<>();
+    List<Control.Seat> demoted = new ArrayList<>();
+    for (Control.Seat seat : seatsInNextSend(state)) {
+      UserId user = seat.user();
+      if (access.charter().isKeeper(user) || !new Repeats(old).wouldBeInDoubt(seat)) {
+        continue;
+      }
+      if (!access.isMember(user)) {
+        removed.add(user);
+      } else if (seat.admin() && !access.isAdmin(user)) {
+        demoted.add(new Control.Seat(user, false));
+      }
+    }
+    return removed.isEmpty() && demoted.isEmpty()
+        ? Optional.empty()
+        : Optional.of(() -> change(removed, demoted, access));
+  }
+
+  private static List<Control.Seat> seatsInNextSend(ConversationState state) {
+    for (Outgoing send : state.store().pending(state.id(), 1)) {
+      if (send.stopReason() == null && send.intent() instanceof Outgoing.Change(Control control)) {
+        return Seats.addedBy(control);
+      }
+    }
+    return List.of();
   }
 
   /** For an admin, unless the ward has been renamed since. No send waits for the keys to it. */

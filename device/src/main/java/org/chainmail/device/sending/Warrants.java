@@ -77,6 +77,7 @@ public record Warrants(
         .or(() -> vacancy(state, devices))
         .or(() -> lost)
         .or(() -> losses().toUndo(state))
+        .or(() -> losses().toRestate(state))
         .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce))
         .or(() -> losses().titleToRepeat(state).filter(_ -> !awaitDecree(state)));
   }

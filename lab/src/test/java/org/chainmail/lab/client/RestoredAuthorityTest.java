@@ -1,6 +1,8 @@
 package org.chainmail.lab.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.get;
@@ -249,6 +251,52 @@ class RestoredAuthorityTest {
       assertThat(authority.person(old.subject()).orElseThrow().getLeft())
           .as("is a leaver")
           .isFalse();
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the number that tells her from a namesake")
+  void aStaffNumberThatWasBoundAfterTheBackupStaysBound() throws IOException {
+    Device ada = hospital.device("ada");
+    byte[] backup = Files.readAllBytes(file());
+    Order binds = Order.newBuilder().setUser(ada.user().name()).setStaffNumber("17").build();
+    hospital.order(authority -> authority.draft(List.of(binds)).apply());
+    assertThat(staffNumberOf(ada.user())).isEqualTo("17");
+
+    restore(backup);
+    eventually(ada::isOnline);
+
+    assertThat(staffNumberOf(ada.user()))
+        .as("the number that tells her from a namesake")
+        .isEqualTo("17");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "a namesake's sign-in")
+  void aLoginThatWasTiedToAnAccountAfterTheBackupStaysTied() throws Exception {
+    Device ada = hospital.device("ada");
+    try (TrustingProvider provider = new TrustingProvider(hospital.cluster())) {
+      Server authority = hospital.cluster().authorityServer();
+      authority.kill();
+      hospital.cluster().start(List.of(authority));
+      eventually(() -> authority.whyNotReady().isEmpty());
+      byte[] backup = Files.readAllBytes(file());
+      provider.signIn(ada.user(), "her own");
+      assertThatThrownBy(() -> provider.signIn(ada.user(), "a namesake's"))
+          .hasMessageContaining("another account");
+
+      restore(backup);
+      eventually(ada::isOnline);
+
+      Throwable refusal = catchThrowable(() -> provider.signIn(ada.user(), "a namesake's"));
+      assertThat(refusal).as("a namesake's sign-in").isNotNull();
+      assertThat(refusal).hasMessageContaining("another account");
+    }
+  }
+
+  private String staffNumberOf(UserId user) throws IOException {
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      return authority.person(user).orElseThrow().getStaffNumber();
     }
   }
 

@@ -14,6 +14,8 @@
 
 **A bug of the fix.** An independent check by a model, on real processes, had a second process on the folder read the repeat first. It took that for another copy's entry and refused a waiting send, or for a waiting rename, which it called saved and never made. A rename in a successor may now be a repeat, and counts as a send only if its title is that send's. `anotherProcessDoesNotMistakeItForTheSendThatWaits` was seen to fail for both.
 
+A rerun of that check still had 6 of 16 renames end as unknown. One that waited in the old part was compared with the repeat under the old part's keys, which do not open it. The successor now compares them. `norForARenameThatWaitsInTheOldPart` was seen to fail.
+
 **Rejected.** Having each device take the title from the old part. A former admin and the relay could then rename the ward.
 
 **Left.** The old title stands until an admin's device is online, and for good if the rename's author has gone by then.

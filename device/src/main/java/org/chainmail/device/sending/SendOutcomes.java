@@ -416,7 +416,7 @@ final class SendOutcomes {
   /** The disk may have been rolled back since it first moved, and the successor then shows that. */
   private void moveInherited(SendOutcomes next, Outgoing send, ForgottenEntries there) {
     Optional<StoredEntry> carrier =
-        there.stored().stream().filter(it -> isCarriedBy(send, it.entry())).findFirst();
+        there.stored().stream().filter(it -> next.isCarriedBy(send, it.entry())).findFirst();
     if (carrier.isPresent() && send.intent() instanceof Outgoing.Post) {
       Receipt receipt = Objects.requireNonNull(next.state.view().receipt());
       next.onSaved(handOver(next, send, send.intent()), carrier.get(), receipt);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
@@ -135,18 +136,7 @@ class TitleAfterRestoreTest extends DisasterWard {
   @ParameterizedTest(name = "which is a rename too: {0}")
   @ValueSource(booleans = {false, true})
   void anotherProcessDoesNotMistakeItForTheSendThatWaits(boolean renames) {
-    goOnWithoutTheRename();
-    ConversationId next = newestOn(sister);
-    long head = summaryOn(sister, next).head().index();
-    doctor.setLie(
-        ServerRole.RELAY,
-        frame ->
-            isFrom(next, frame) && Lie.parse(frame).getDelivery().getHead() > head
-                ? List.of()
-                : List.of(frame));
-    doctor.start();
-    settle();
-    assertThat(summaryOn(sister, next).title()).isEqualTo("Ward 8");
+    ConversationId next = repeatWithoutHearingOfIt();
     SendId id = now(doctor, DeviceCore::newSendId);
     doctor.run(
         it -> {
@@ -159,14 +149,51 @@ class TitleAfterRestoreTest extends DisasterWard {
         });
     settle();
 
-    switchOff(doctor);
-    doctor.setLie(ServerRole.RELAY, List::of);
-    doctor.start();
-    world.runFor(Duration.ofMinutes(1));
+    restartDoctor(List::of);
 
     Optional<Outcome> outcome = now(doctor, it -> it.outcome(id));
     assertThat(outcome).containsInstanceOf(Outcome.Saved.class);
     assertThat(summaryOn(sister, next).title()).isEqualTo(renames ? "Ward 9" : "Ward 8");
+  }
+
+  @Test
+  void norForARenameThatWaitsInTheOldPart() {
+    ConversationId next = repeatWithoutHearingOfIt();
+    restartDoctor(List::of);
+    restartDoctor(_ -> List.of());
+    SendId id = now(doctor, DeviceCore::newSendId);
+    doctor.run(it -> it.conversation(ward).rename("Ward 9", id, SendWatcher.NONE));
+    settle();
+    assertThat(doctor.pendingIn(ward)).hasSize(1);
+
+    restartDoctor(List::of);
+
+    Optional<Outcome> outcome = now(doctor, it -> it.outcome(id));
+    assertThat(outcome).containsInstanceOf(Outcome.Saved.class);
+    assertThat(summaryOn(sister, next).title()).isEqualTo("Ward 9");
+  }
+
+  private ConversationId repeatWithoutHearingOfIt() {
+    goOnWithoutTheRename();
+    ConversationId next = newestOn(sister);
+    long head = summaryOn(sister, next).head().index();
+    doctor.setLie(
+        ServerRole.RELAY,
+        frame ->
+            isFrom(next, frame) && Lie.parse(frame).getDelivery().getHead() > head
+                ? List.of()
+                : List.of(frame));
+    doctor.start();
+    settle();
+    assertThat(summaryOn(sister, next).title()).isEqualTo("Ward 8");
+    return next;
+  }
+
+  private void restartDoctor(Function<byte[], List<byte[]>> hears) {
+    switchOff(doctor);
+    doctor.setLie(ServerRole.RELAY, hears);
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
   }
 
   private void goOnWithoutTheRename() {

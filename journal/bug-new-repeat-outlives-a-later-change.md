@@ -6,10 +6,16 @@
 
 **Cause.** The device repeats the last change that it holds. Nothing in the successor tells a repeat from a new decision, so the later change yields to it when it comes back.
 
-**Fix.** Nobody is seated again as an admin while the witness shows a later demotion.
+**Fix.** Nobody is seated again as an admin while the witness shows a later demotion. Where the witness lacks the later change, whatever looks like a repeat yields to that change when it comes back (`Repeats`):
 
-**Not fixed.** Where the witness lacks the later change, and it keeps no rename, a repeat would have to say what it repeats. That is a new form of entry. Without it, a device that undid the repeat could undo an admin's new decision.
+- The first seat that a successor gives someone does not stand if the old chain gave the same and then took it away. They get no more keys, and an admin's device removes or demotes them.
+- An admin who knows of the removal or demotion, and gives the seat back, first repeats that. Hers is then not the first, and stands.
+- The last lost rename is repeated if the successor has been given only earlier lost titles.
 
-**Tests.** `SupersededRepeatsTest.aPromotionDoesNotOutliveTheDemotion`, seen to fail. The other two there are expected to fail.
+**A wrong guess.** We first held that a repeat would have to say what it repeats, in a new form of entry. It is enough that a new decision can be told from one. A promotion had the same hole with the witness wiped, which nobody had tried.
 
-**Cost.** None.
+**Left.** Until a device that holds the removal is back, nobody can know of it, and the person reads the ward. That is so of any removal that the witness has lost. A device cannot tell that the witness has lost its disk, so the only way round would be never to repeat an addition.
+
+**Tests.** `SupersededRepeatsTest`. The promotion, with and without the witness, the addition and the rename were each seen to fail.
+
+**Cost.** An admin who gives such a seat anew without knowing of the removal, or did so under 0.3.0, has to give it again. So she may after an addition, a removal and another addition that come back one by one. A seat that is given back knowingly takes one more entry.

@@ -6,8 +6,8 @@
 
 **Cause.** Any untitled conversation of two put departures off, as only a one-to-one chat should. And a seat for someone whose departure the ward had yet to record was taken for a change of rights, which the departure then overtook.
 
-**Fix.** A conversation that was ever a ward acts on departures. A plain seat for someone who has departed is an addition (`Seats.asMeant`).
+**Fix.** A conversation that was ever a ward acts on departures. A seat for someone whom the ward is about to drop is an addition (`Seats.asMeant`). If a command only copied their rights from before the departure, the seat is a plain one.
 
-**Test.** `LeaversAndHeirsTest`. Both cases failed first. A third, of the admin's seat, is expected to fail.
+**Test.** `LeaversAndHeirsTest`. The heir, the plain seat and the admin's seat each failed first. The cases of a former admin were not run before the fix.
 
-**Cost.** Such a group drops a returner whose departure it had put off, as any ward does. A seat with an admin's rights is still refused in that moment and must be repeated, since a command may only have copied the rights from before the departure.
+**Cost.** Such a group drops a returner whose departure it had put off, as any ward does.

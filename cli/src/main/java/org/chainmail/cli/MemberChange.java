@@ -53,7 +53,8 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
         added.stream()
             .map(user -> seat(user, known))
             .filter(seat -> !(sparing && isHeld(seat, known)))
-            .toList());
+            .toList(),
+        admin == null);
   }
 
   /** After a restore the change lands in the newest part, whichever was named. */

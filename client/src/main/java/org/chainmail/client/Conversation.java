@@ -144,12 +144,25 @@ public final class Conversation
    * {@link #changeRights}, except that a plain seat beside a removal is always an addition.
    */
   public Send changeMembers(List<UserId> removed, List<Control.Seat> added) {
+    return changeMembers(removed, added, false);
+  }
+
+  /**
+   * @param rightsAreCopied whether the seats only keep the rights that a summary shows. Someone who
+   *     has left the hospital and returned then gets a plain seat, like any newcomer
+   */
+  public Send changeMembers(
+      List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied) {
     Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));
     Seats.requireValid(change);
     return issue(
         SendId.random(),
         (core, send, watcher) ->
-            core.changeMembers(change.removed(), change.added(), send, watcher));
+            core.changeMembers(
+                change.removed(),
+                rightsAreCopied ? core.withoutLapsedRights(change.added()) : change.added(),
+                send,
+                watcher));
   }
 
   /** Sets whether members are admins, and confirms them. Refused if any has been removed. */

@@ -27,7 +27,9 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seats;
+import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.KeptChunks;
@@ -42,11 +44,11 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Changes;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 
@@ -171,15 +173,32 @@ public final class ConversationCore {
    */
   public void changeMembers(
       List<UserId> removed, List<Control.Seat> added, SendId send, SendWatcher watcher) {
-    Access access = parts.conversations.get(line().getLast()).state.view().access();
     change(
         Seats.asMeant(
             new Control.Members(removed, added),
-            access,
+            newestState().view().access(),
             parts.store.pending(id, Integer.MAX_VALUE),
-            parts.revocations.departuresIn(access)),
+            departed()),
         send,
         watcher);
+  }
+
+  /** Makes plain the seats of those who have left the hospital since they were given them. */
+  public List<Control.Seat> withoutLapsedRights(List<Control.Seat> seats) {
+    List<UserId> departed = departed();
+    return seats.stream()
+        .map(seat -> departed.contains(seat.user()) ? new Control.Seat(seat.user(), false) : seat)
+        .toList();
+  }
+
+  private List<UserId> departed() {
+    return Warrants.departuresDue(newestState(), parts.revocations).stream()
+        .map(Revocation::subject)
+        .toList();
+  }
+
+  private ConversationState newestState() {
+    return parts.conversations.get(line().getLast()).state;
   }
 
   /** Sets whether members are admins, and confirms them. It never admits anyone. */

@@ -9,7 +9,6 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
-import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 
 /** Whom a control entry admits. */
@@ -38,9 +37,9 @@ public final class Seats {
     return asMeant(change, access, queued, List.of());
   }
 
-  /** {@code departures} are those that the chain has yet to act on. */
+  /** {@code departed} are the leavers whom the chain has yet to drop. */
   public static Control.Members asMeant(
-      Control.Members change, Access access, List<Outgoing> queued, List<Revocation> departures) {
+      Control.Members change, Access access, List<Outgoing> queued, List<UserId> departed) {
     Set<UserId> present = usersAddedBy(change);
     present.retainAll(access.members().keySet());
     change.removed().forEach(present::remove);
@@ -50,11 +49,8 @@ public final class Seats {
           .filter(seat -> !seat.admin() && !access.isAdmin(seat.user()))
           .forEach(seat -> present.remove(seat.user()));
     }
-    // A ward first drops whoever has departed, so a plain seat for them is meant for their return.
-    departures.stream()
-        .map(Revocation::subject)
-        .filter(user -> change.added().contains(new Control.Seat(user, false)))
-        .forEach(present::remove);
+    // A ward first drops whoever has departed, so a seat for them is meant for their return.
+    departed.forEach(present::remove);
     for (Outgoing send : queued) {
       if (send.intent() instanceof Outgoing.Change(Control.Members earlier)) {
         earlier.removed().forEach(present::remove);

@@ -130,8 +130,14 @@ public record Warrants(
             .isPresent();
   }
 
-  /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
   private Optional<Control> departures(ConversationState state) {
+    return Optional.of(departuresDue(state, revocations))
+        .filter(due -> !due.isEmpty())
+        .map(due -> new Warrant.Departures(due).change());
+  }
+
+  /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
+  public static List<Revocation> departuresDue(ConversationState state, Revocations revocations) {
     View view = state.view();
     ConversationPast past = new ConversationPast(view, state.store());
     List<Revocation> departures =
@@ -139,8 +145,8 @@ public record Warrants(
             .filter(departure -> !past.hasSettled(departure))
             .toList();
     return departures.isEmpty() || (view.isChat() && !past.wasAWard())
-        ? Optional.empty()
-        : Optional.of(new Warrant.Departures(departures).change());
+        ? List.of()
+        : departures;
   }
 
   /** Looking the heirs up shows which are services, and it is then asked again about the next. */

@@ -9,11 +9,12 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaversAndHeirsTest extends DisasterWard {
   @Test
@@ -38,19 +39,10 @@ class LeaversAndHeirsTest extends DisasterWard {
     assertThat(after.isAdmin(doctor.user())).isTrue();
   }
 
-  @Test
-  void aReturnerIsAddedThoughTheWardHadYetToDropThem() {
-    assertAReturnerIsAdded(false);
-  }
-
-  @Test
-  @KnownIssue(failsAt = "the addition")
-  void soAreTheyAsAnAdmin() {
-    assertAReturnerIsAdded(true);
-  }
-
-  private void assertAReturnerIsAdded(boolean admin) {
-    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+  @ParameterizedTest(name = "was an admin: {0}, is to be one: {1}, by a copy of that: {2}")
+  @CsvSource({"false, false, false", "false, true, false", "true, true, false", "true, true, true"})
+  void aReturnerIsAddedThoughTheWardHadYetToDropThem(boolean was, boolean admin, boolean copied) {
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), was))));
     switchOff(doctor, nurse);
     nurse.revoke();
     site.authority().recordDeparture(nurse.user());
@@ -60,12 +52,15 @@ class LeaversAndHeirsTest extends DisasterWard {
     settle();
     assertThat(sister.view(ward).orElseThrow().access().isMember(nurse.user())).isTrue();
     List<Control.Seat> seat = List.of(new Control.Seat(nurse.user(), admin));
+    List<Control.Seat> meant =
+        copied ? now(sister, it -> it.conversation(ward).withoutLapsedRights(seat)) : seat;
 
-    sister.run(it -> it.conversation(ward).changeMembers(List.of(), seat, it.newSendId(), noted()));
+    sister.run(it -> it.conversation(ward).changeMembers(List.of(), meant, it.newSendId(), noted()));
     relay.nodes().forEach(SimulatedNode::start);
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(outcomes.getFirst()).as("the addition").isInstanceOf(Outcome.Saved.class);
     assertThat(summaryOn(sister, ward).members()).containsKey(nurse.user());
+    assertThat(summaryOn(sister, ward).isAdmin(nurse.user())).isEqualTo(admin && !copied);
   }
 }

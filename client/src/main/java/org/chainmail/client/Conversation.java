@@ -148,8 +148,8 @@ public final class Conversation
   }
 
   /**
-   * @param rightsAreCopied whether the seats only keep the rights that a summary shows. Someone who
-   *     has left the hospital and returned then gets a plain seat, like any newcomer
+   * The same. If the seats only copy the rights that a summary shows, someone who has since left
+   * the hospital and returned gets a plain one, like any newcomer.
    */
   public Send changeMembers(
       List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied) {

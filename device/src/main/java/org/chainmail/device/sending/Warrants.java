@@ -144,9 +144,7 @@ public record Warrants(
         revocations.departuresIn(view.access()).stream()
             .filter(departure -> !past.hasSettled(departure))
             .toList();
-    return departures.isEmpty() || (view.isChat() && !past.wasAWard())
-        ? List.of()
-        : departures;
+    return departures.isEmpty() || (view.isChat() && !past.wasAWard()) ? List.of() : departures;
   }
 
   /** Looking the heirs up shows which are services, and it is then asked again about the next. */

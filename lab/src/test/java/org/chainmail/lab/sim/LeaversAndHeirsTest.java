@@ -55,7 +55,8 @@ class LeaversAndHeirsTest extends DisasterWard {
     List<Control.Seat> meant =
         copied ? now(sister, it -> it.conversation(ward).withoutLapsedRights(seat)) : seat;
 
-    sister.run(it -> it.conversation(ward).changeMembers(List.of(), meant, it.newSendId(), noted()));
+    sister.run(
+        it -> it.conversation(ward).changeMembers(List.of(), meant, it.newSendId(), noted()));
     relay.nodes().forEach(SimulatedNode::start);
     world.runFor(Duration.ofMinutes(1));
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each host tells the device which certificate a server proved, and the device hears no frame from a revoked witness (`ServerLink`). Between nodes and witnesses, both ends hang up at the first frame from a revoked peer (`UnlessRevoked`).
 
-**Test.** `RevokedWitnessTest`, seen to fail first, and `WebSocketTest`. No test has a browser meet a revoked witness.
+**Test.** `RevokedWitnessTest`, seen to fail first, and `WebSocketTest`. `WitnessedPositionsTest.aRestartedNodeHangsUpOnARevokedWitnessAndWaitsForItsSuccessor` covers the positions that a starting node asks for, which the first fix had missed. It fails with that part undone. No test has a browser meet a revoked witness.
 
 **Cost.** A revoked witness counts as down, so removals stay pending and restarted shards wait until its key is replaced. Each frame from a witness costs one look-up in memory.

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
@@ -49,6 +50,7 @@ class WitnessedPositionsTest {
   private final Closer parts = Closer.create();
   private final EventLoopGroup group = Transport.newGroup("witnesses", 1);
   private final List<HostAndPort> witnesses = List.of(freeAddress(), freeAddress());
+  private final AtomicInteger hangUps = new AtomicInteger();
   private volatile boolean acknowledges;
   private Authority authority;
   private Identity self;
@@ -152,6 +154,24 @@ class WitnessedPositionsTest {
   }
 
   @Test
+  void aRestartedNodeHangsUpOnARevokedWitnessAndWaitsForItsSuccessor() throws Exception {
+    Identity stolen = authority.newIdentity(Role.WITNESS, "w1");
+    authority.revoke(stolen.certificate().subject(), stolen.certificate().id());
+    await().atMost(PATIENCE).until(() -> mirror.directory().isRevoked(stolen.certificate().id()));
+    WitnessedPositions node = startNode();
+    startWitness(0);
+    try (var _ = serve(1, stolen, new LinkedBlockingQueue<>())) {
+      await().atMost(PATIENCE).until(() -> hangUps.get() > 0 || node.lodged(CLUSTER, 0).isPresent());
+      await().atMost(PATIENCE).until(node::awaited, ("the witness at " + witnesses.get(1))::equals);
+      assertThat(node.lodged(CLUSTER, 0)).isEmpty();
+    }
+
+    startWitness(1, word(self, CLUSTER, FAR));
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+    assertThat(node.lodged(CLUSTER, 0)).contains(Map.of("n1", FAR));
+  }
+
+  @Test
   void aNodeWithAnEmptyDiskWaitsToLearnWhoTheWitnessesAre(@TempDir Path empty) throws IOException {
     mirror = DirectoryMirror.start(self, empty, List.of(freeAddress()), _ -> {});
     parts.register(mirror::close);
@@ -198,9 +218,14 @@ class WitnessedPositionsTest {
   /** Gives what it is sent. */
   private BlockingQueue<byte[]> startWitness(int number, ByteString... held) throws IOException {
     BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
-    var server =
-        WebSocketServer.start(
-            authority.newIdentity(Role.WITNESS, "w" + number),
+    var server = serve(number, authority.newIdentity(Role.WITNESS, "w" + number), heard, held);
+    parts.register(server::close);
+    return heard;
+  }
+
+  private WebSocketServer serve(int number, Identity witness, BlockingQueue<byte[]> heard, ByteString... held) throws IOException {
+    return WebSocketServer.start(
+            witness,
             Transport.address("127.0.0.1", witnesses.get(number).getPort()),
             group,
             (connection, _) -> {
@@ -217,11 +242,11 @@ class WitnessedPositionsTest {
                 }
 
                 @Override
-                public void onClose(Disconnect why) {}
+                public void onClose(Disconnect why) {
+                  hangUps.incrementAndGet();
+                }
               };
             });
-    parts.register(server::close);
-    return heard;
   }
 
   private Map<Integer, Position> positionsIn(byte[] lodgement) {

@@ -66,7 +66,7 @@ final class StatusView {
         .setLacksRoom(Planner.lacksRoom(map, reports))
         .setReady(ready)
         .setPlaced(placed)
-        .setSettled(placed && isWell(map, reports, _ -> true))
+        .setSettled(placed && isWell(map, reports, _ -> true) && !mayHoldRivals(map, reports))
         .build();
   }
 
@@ -108,6 +108,19 @@ final class StatusView {
         && isWell(map, reports, reports::isUp)
         && map.getGroupsMap().values().stream().noneMatch(Groups::isMoving)
         && Planner.next(map, reports, _ -> Duration.ZERO).equals(map);
+  }
+
+  /** A replica that missed a restore thinks itself well until it hears from the present leader. */
+  private static boolean mayHoldRivals(ClusterMap map, NodeReports reports) {
+    return map.getGroupsMap().keySet().stream()
+        .filter(group -> group == Groups.META || reports.mayHaveLostData(group))
+        .anyMatch(
+            group ->
+                map.getGroupsOrThrow(group).getVotersList().stream()
+                        .map(node -> reports.of(node, group).getStatus().getTerm())
+                        .distinct()
+                        .count()
+                    > 1);
   }
 
   /** Whether each of the chosen nodes has this map, and all its replicas serve. */

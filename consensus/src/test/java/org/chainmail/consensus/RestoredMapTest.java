@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore takes the cluster's map back too. */
 class RestoredMapTest {
@@ -79,8 +81,10 @@ class RestoredMapTest {
     assertThat(grow(ClusterCommand.newBuilder()).getMayHaveLostData()).isTrue();
   }
 
-  @Test
-  void aNodeThatMissedASecondRestoreRejoinsThePlacementGroup() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedASecondRestoreRejoinsThePlacementGroup(boolean keptRunning)
+      throws IOException {
     restore();
     gateway.start();
     putGatewayIn("second");
@@ -90,7 +94,8 @@ class RestoredMapTest {
       cluster.awaitSettled();
     }
     TestNode late = stores.getLast();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.isolate(late);
+    (keptRunning ? cluster.without(late) : cluster.nodes).forEach(TestNode::crash);
     for (TestNode store : cluster.without(late, gateway)) {
       store.restoreDisk(backups.get(store));
       store.start();
@@ -100,8 +105,11 @@ class RestoredMapTest {
     restartPlacementLeader();
     awaitPlacementWithoutN3();
 
+    cluster.heal();
     gateway.start();
-    late.start();
+    if (!keptRunning) {
+      late.start();
+    }
     for (TestNode resting : List.of(stores.getFirst(), late)) {
       cluster.awaitSettled();
       resting.stop();

@@ -395,7 +395,7 @@ final class LocalReplica implements Replica {
             ? ReplicaStatus.State.DOWN
             : leaderTerm != 0
                 ? ReplicaStatus.State.LEADER
-                : readmission.serving() && !(parts != null && parts.node.isBehind())
+                : readmission.serving() && !(parts != null && parts.node.isBehind()) && !mayYetBeSetAside()
                     ? ReplicaStatus.State.FOLLOWER
                     : readmission.confirmed()
                         ? ReplicaStatus.State.CATCHING_UP
@@ -416,6 +416,13 @@ final class LocalReplica implements Replica {
         .addAllShunned(context.shunned())
         .setArrival(parts == null ? Arrival.getDefaultInstance() : parts.duties.arrival())
         .build();
+  }
+
+  /** Only an entry of the leader's term shows that the two hold one history. */
+  private boolean mayYetBeSetAside() {
+    return context.mayHaveRivals()
+        && context.services().reports().leader(context.group()).stream()
+            .anyMatch(leader -> leader.getStatus().getTerm() > context.store().last().getTerm());
   }
 
   /** Gives whether a handover began. */

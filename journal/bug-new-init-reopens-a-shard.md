@@ -22,6 +22,20 @@
 
 **Test.** `BackupAfterInitTest`, for either order of terms. Both failed before the fix.
 
-**Left.** If the empty shard has by then logged more entries than the backup holds, in as late a term, it passes for the backup's future. That has no test yet. Telling them apart needs an id for each `init`, which must stay safe to repeat at any node.
-
 **Cost.** One optional field in a probe, and one in a replica's state.
+
+## With a new shard that had outgrown the backup
+
+**Cause.** Every creation of a shard counted its terms from 0. A new one that had logged more entries, in as late a term, passed for the backup's future. The backup was overwritten, or with equal terms taken for the start of the other log.
+
+**Fix.** A new shard's first voter draws its first term at random, at least two million from any other draw and from 0 (`Lineage`). A log whose term is a million from a backup's does not hold it, so the shard closes with the backup.
+If the backup meets only other backups, or a shard that has been resumed, it is the one that is set aside. Either way the files that were set aside give the shard what it lacks.
+
+**Tests.** `BackupAfterInitTest.soDoesOneThatTheNewShardHasOutgrown`, which failed before the fix where the backup had the earlier term, and `ofTwoBackupsOfTheOldAndTheNewShardOneIsServedAndOneSetAside`, which in this form was not run before it.
+On real processes, a new cluster with 40 messages was given one old backup. It closed, and after `resume` members who had been offline read all of both wards.
+
+**Not taken:** an id for each `init`, which must stay safe to repeat at any node. Nor the clock, since a quick second `init` would look like a few thousand elections.
+
+**Left.** Two creations draw the same term once in 524,287 times, and two by 0.3.0 or earlier always begin at 0. Only a backup is compared: a storage snapshot of the earlier shard, on a minority of the nodes, is not.
+
+**Cost.** No format changes. Terms have up to 13 digits. A new shard's other voters wait one more round of probes. A backup of a trial, given by mistake to a node of the cluster that followed it, now always closes the shard.

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.Init;
+import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.storage.Disk;
+import org.chainmail.consensus.storage.ReplicaStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,45 +22,130 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Every disk is lost, the witness's too, and the cluster is created again before its backups come.
  */
 class BackupAfterInitTest {
+  /** Below and above every term that a new shard can draw. */
+  private static final long EARLY_TERM = 1;
+
+  private static final long LATE_TERM = (1L << 40) - (1 << 20);
+
   @TempDir Path folder;
+  private TestCluster cluster;
+  private TestNode first;
+  private Path backup;
+
+  @AfterEach
+  void close() throws IOException {
+    cluster.close();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theFirstBackupClosesTheShardAndIsKept(boolean backupHasTheLaterTerm) throws IOException {
-    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
-      holdElections(cluster, backupHasTheLaterTerm ? 2 : 0);
-      for (int i = 0; i < 20; i++) {
-        cluster.commit(0, "stop dose");
-      }
-      TestNode first = cluster.nodes.getFirst();
-      Path backup = folder.resolve("backup");
-      cluster.run(ClusterCommand.newBuilder().setBackupTo(backup.toString()));
-      Init.Builder init = Init.newBuilder().setShards(1);
-      for (TestNode node : cluster.nodes) {
-        node.crash();
-        node.wipe();
-        init.addNodes(node.spec);
-      }
-      cluster.nodes.forEach(TestNode::start);
-      await().untilAsserted(() -> cluster.run(ClusterCommand.newBuilder().setInit(init)));
-      holdElections(cluster, backupHasTheLaterTerm ? 0 : 2);
+    backUpAndBeginAgain(backupHasTheLaterTerm);
+    holdElections(backupHasTheLaterTerm ? 0 : 2);
 
-      first.crash();
-      first.restoreDisk(backup);
-      first.start();
+    restore(first, backup);
 
-      assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
-      cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+    assertClosedWithTheBackup();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatTheNewShardHasOutgrown(boolean backupHasTheLaterTerm) throws IOException {
+    backUpAndBeginAgain(backupHasTheLaterTerm);
+    holdElections(2);
+    commit(40, "obs");
+
+    restore(first, backup);
+
+    assertClosedWithTheBackup();
+    assertThat(cluster.without(first)).allMatch(BackupAfterInitTest::hasSetFilesAside);
+  }
+
+  @Test
+  void ofTwoBackupsOfTheOldAndTheNewShardOneIsServedAndOneSetAside() throws IOException {
+    backUpAndBeginAgain(false);
+    holdElections(2);
+    commit(40, "obs");
+    TestNode second = cluster.nodes.get(1);
+    Path newer = backUp(second, "newer");
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.getLast().wipe();
+
+    restore(first, backup);
+    restore(second, newer);
+    cluster.nodes.getLast().start();
+
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+    cluster.awaitAgreement(
+        0, cluster.nodes, List.of(hasSetFilesAside(first) ? "obs" : "stop dose"));
+    assertThat(List.of(first, second)).anyMatch(BackupAfterInitTest::hasSetFilesAside);
+  }
+
+  private void backUpAndBeginAgain(boolean backupHasTheLaterTerm) throws IOException {
+    cluster = new TestCluster(folder, 0);
+    Init.Builder init = Init.newBuilder().setShards(1);
+    long term = backupHasTheLaterTerm ? LATE_TERM : EARLY_TERM;
+    for (int i = 0; i < 3; i++) {
+      TestNode node = cluster.newNode();
+      init.addNodes(node.spec);
+      Files.createDirectories(shardOf(node));
+      Disk.write(shardOf(node).resolve("state"), ReplicaState.newBuilder().setTerm(term).build());
+    }
+    first = cluster.nodes.getFirst();
+    create(init);
+    commit(20, "stop dose");
+    backup = backUp(first, "backup");
+    for (TestNode node : cluster.nodes) {
+      node.crash();
+      node.wipe();
+    }
+    create(init);
+  }
+
+  private void create(Init.Builder init) {
+    cluster.nodes.forEach(TestNode::start);
+    await().untilAsserted(() -> cluster.run(ClusterCommand.newBuilder().setInit(init)));
+    cluster.awaitSettled();
+  }
+
+  private void commit(int count, String command) {
+    for (int i = 0; i < count; i++) {
+      cluster.commit(0, command);
     }
   }
 
-  private static void holdElections(TestCluster cluster, int count) {
+  private Path backUp(TestNode node, String name) {
+    Path copy = folder.resolve(name);
+    var reply = node.command(ClusterCommand.newBuilder().setBackupTo(copy.toString()));
+    assertThat(reply.getError()).isEmpty();
+    return copy;
+  }
+
+  private static void restore(TestNode node, Path backup) throws IOException {
+    node.crash();
+    node.restoreDisk(backup);
+    node.start();
+  }
+
+  private void assertClosedWithTheBackup() {
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+  }
+
+  private void holdElections(int count) {
     for (int election = 0; election < count; election++) {
-      cluster.awaitSettled();
       TestNode leader = cluster.leader(0);
       leader.stop();
       leader.start();
+      cluster.awaitSettled();
     }
-    cluster.awaitSettled();
+  }
+
+  private static boolean hasSetFilesAside(TestNode node) {
+    return Files.exists(ReplicaStore.quarantineOf(shardOf(node)));
+  }
+
+  private static Path shardOf(TestNode node) {
+    return node.data.resolve("shard-0");
   }
 }

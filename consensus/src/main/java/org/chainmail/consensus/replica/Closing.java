@@ -117,7 +117,7 @@ final class Closing {
     if (probe.getFromBackup()
         && !store.state().getRefilling()
         && !(hasGoneOn() && isSettled())
-        && !Positions.holds(store.last(), probe.getOffer())) {
+        && !holdsBackup(store.last(), store.state().getClosedAt(), probe.getOffer())) {
       throw setAside("a backup holds entries that the shard lacks");
     }
     if (probe.getMayHaveLostData() && !context.isClosed()) {
@@ -144,6 +144,9 @@ final class Closing {
     if (offersBackup) {
       return false;
     }
+    if (replies.stream().anyMatch(this::wouldOverwriteBackup)) {
+      throw setAside("its backup is of another creation of the shard");
+    }
     if (context.isClosed()) {
       return mayJoinThoughClosed(replies);
     }
@@ -168,7 +171,22 @@ final class Closing {
         && context.placement().getVotersList().contains(context.self())
         && !whole.isEmpty()
         && whole.stream().noneMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())
-        && whole.stream().noneMatch(reply -> Positions.holds(reply.getLast(), store.last()));
+        && whole.stream()
+            .noneMatch(reply -> holdsBackup(reply.getLast(), reply.getClosedAt(), store.last()));
+  }
+
+  private static boolean holdsBackup(Position last, Position closedAt, Position backup) {
+    return Positions.holds(last, backup) && !isOfAnotherLineage(last, closedAt, backup);
+  }
+
+  private static boolean isOfAnotherLineage(Position last, Position closedAt, Position backup) {
+    return Lineage.differs(last, backup) || Lineage.differs(closedAt, backup);
+  }
+
+  private boolean wouldOverwriteBackup(ProbeReply reply) {
+    return store.state().getFromBackup()
+        && Positions.reaches(reply.getLast(), store.last())
+        && isOfAnotherLineage(reply.getLast(), reply.getClosedAt(), store.last());
   }
 
   /**

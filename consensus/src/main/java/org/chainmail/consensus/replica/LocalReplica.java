@@ -395,7 +395,9 @@ final class LocalReplica implements Replica {
             ? ReplicaStatus.State.DOWN
             : leaderTerm != 0
                 ? ReplicaStatus.State.LEADER
-                : readmission.serving() && !(parts != null && parts.node.isBehind()) && !mayYetBeSetAside()
+                : readmission.serving()
+                        && !(parts != null && parts.node.isBehind())
+                        && !mayYetBeSetAside()
                     ? ReplicaStatus.State.FOLLOWER
                     : readmission.confirmed()
                         ? ReplicaStatus.State.CATCHING_UP

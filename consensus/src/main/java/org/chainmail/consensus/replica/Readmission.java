@@ -279,6 +279,13 @@ final class Readmission {
       closing.close();
       return;
     }
+    if (isBeingCreated(found, replies)) {
+      // Two draws would leave one log with the terms of two lineages.
+      if (!isFirstVoterAmong(placement, replies)) {
+        return;
+      }
+      found = new Floor(Lineage.firstTerm(), found.position(), false);
+    }
     if (!confirmed()) {
       if (!context.services().links().relyOn(round.run)) {
         return;
@@ -293,6 +300,21 @@ final class Readmission {
     boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
+  }
+
+  /** A replica of an earlier release may already serve in term 0. */
+  private boolean isBeingCreated(Floor found, Map<String, ProbeReply> replies) {
+    return !confirmed()
+        && !context.mayHaveRivals()
+        && found.term() == 0
+        && replies.values().stream().noneMatch(ProbeReply::getServing);
+  }
+
+  private boolean isFirstVoterAmong(Placement placement, Map<String, ProbeReply> replies) {
+    return placement.getVotersList().stream()
+        .filter(voter -> voter.equals(context.self()) || replies.containsKey(voter))
+        .limit(1)
+        .anyMatch(context.self()::equals);
   }
 
   private static long lastTermOf(Optional<Map<String, Position>> committed) {

@@ -29,7 +29,7 @@ import org.chainmail.wire.witness.Lodgements;
 
 /** Tells the witness, in a node's name, that a shard has come much further than it has. */
 final class LodgedWord {
-  private static final Position FAR = Positions.of(1_000, 1_000_000);
+  private static final Position FAR = Positions.of(1L << 40, 1_000_000);
 
   private final LocalCluster cluster;
   private final Identity node;

@@ -161,7 +161,9 @@ class WitnessedPositionsTest {
     WitnessedPositions node = startNode();
     startWitness(0);
     try (var _ = serve(1, stolen, new LinkedBlockingQueue<>())) {
-      await().atMost(PATIENCE).until(() -> hangUps.get() > 0 || node.lodged(CLUSTER, 0).isPresent());
+      await()
+          .atMost(PATIENCE)
+          .until(() -> hangUps.get() > 0 || node.lodged(CLUSTER, 0).isPresent());
       await().atMost(PATIENCE).until(node::awaited, ("the witness at " + witnesses.get(1))::equals);
       assertThat(node.lodged(CLUSTER, 0)).isEmpty();
     }
@@ -223,30 +225,32 @@ class WitnessedPositionsTest {
     return heard;
   }
 
-  private WebSocketServer serve(int number, Identity witness, BlockingQueue<byte[]> heard, ByteString... held) throws IOException {
+  private WebSocketServer serve(
+      int number, Identity witness, BlockingQueue<byte[]> heard, ByteString... held)
+      throws IOException {
     return WebSocketServer.start(
-            witness,
-            Transport.address("127.0.0.1", witnesses.get(number).getPort()),
-            group,
-            (connection, _) -> {
-              Lodgements all =
-                  Lodgements.newBuilder()
-                      .setAcknowledges(acknowledges)
-                      .addAllLodgements(List.of(held))
-                      .build();
-              group.execute(() -> connection.send(all));
-              return new FrameHandler() {
-                @Override
-                public void onFrame(ByteBuf frame) {
-                  heard.add(ByteBufUtil.getBytes(frame));
-                }
+        witness,
+        Transport.address("127.0.0.1", witnesses.get(number).getPort()),
+        group,
+        (connection, _) -> {
+          Lodgements all =
+              Lodgements.newBuilder()
+                  .setAcknowledges(acknowledges)
+                  .addAllLodgements(List.of(held))
+                  .build();
+          group.execute(() -> connection.send(all));
+          return new FrameHandler() {
+            @Override
+            public void onFrame(ByteBuf frame) {
+              heard.add(ByteBufUtil.getBytes(frame));
+            }
 
-                @Override
-                public void onClose(Disconnect why) {
-                  hangUps.incrementAndGet();
-                }
-              };
-            });
+            @Override
+            public void onClose(Disconnect why) {
+              hangUps.incrementAndGet();
+            }
+          };
+        });
   }
 
   private Map<Integer, Position> positionsIn(byte[] lodgement) {

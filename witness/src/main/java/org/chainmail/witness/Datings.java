@@ -183,7 +183,7 @@ final class Datings {
       ConversationId id = Protos.conversation(item.getConversation());
       Hash device = Protos.hash(item.getDevice());
       Open dating = open.get(device);
-      if (dating != null && id.shard() % config.partitions() == config.partition()) {
+      if (dating != null && config.owns(id)) {
         heads.putWordOf(node, id, device, DatedHeads.decode(item.getHead()));
         dating.conversations.add(id);
         wrote = true;

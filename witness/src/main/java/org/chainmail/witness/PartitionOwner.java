@@ -64,6 +64,7 @@ final class PartitionOwner {
   /** The commit may block on the disk, and any thread may run it. The announcements must follow. */
   record Batch(Runnable commit, List<Runnable> announcements) {}
 
+  private final WitnessConfig config;
   private final ConversationStore store;
   private final Trust trust;
   private final DirectoryState directory;
@@ -78,11 +79,13 @@ final class PartitionOwner {
   private final Set<ConversationId> urgent = new HashSet<>();
 
   PartitionOwner(
+      WitnessConfig config,
       ConversationStore store,
       Trust trust,
       DirectoryState directory,
       Datings datings,
       MeterRegistry meters) {
+    this.config = config;
     this.store = store;
     this.trust = trust;
     this.directory = directory;
@@ -351,8 +354,10 @@ final class PartitionOwner {
             .min()
             .orElse(-1);
     boolean resumes = since >= 0;
+    // A notice of one that has passed to another witness would keep devices from refilling that.
     List<ConversationId> known =
-        store.conversationsOf(user, LISTED, id -> !resumes || store.hasChangedSince(since, id));
+        store.conversationsOf(
+            user, LISTED, id -> config.owns(id) && (!resumes || store.hasChangedSince(since, id)));
     for (ConversationId conversation : known) {
       HeldConversation held = load(conversation);
       // A former member must not learn of its pace by coming back.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.transport.PublicTls;
 import org.chainmail.wire.transport.Transport;
@@ -48,6 +49,10 @@ public record WitnessConfig(
         Duration.ofMillis(settings.integer("round_ms", 100, longest, longest)),
         settings.integer(
             "max_devices", 1, 1_000_000, UnprovenSockets.peersThatFit(DEFAULT_MAX_DEVICES)));
+  }
+
+  boolean owns(ConversationId conversation) {
+    return conversation.shard() % partitions() == partition;
   }
 
   int partitions() {

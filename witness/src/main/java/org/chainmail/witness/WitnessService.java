@@ -71,7 +71,7 @@ public final class WitnessService implements Gate, AutoCloseable {
     store = new ConversationStore(database, folder, random);
     Datings datings =
         new Datings(store, directory, config, signer, trust, threads.owner.ticker()::nanoTime);
-    PartitionOwner owner = new PartitionOwner(store, trust, directory, datings, meters);
+    PartitionOwner owner = new PartitionOwner(config, store, trust, directory, datings, meters);
     partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
     this.lodgements = lodgements;
     rounds = new DeviceRounds(config, directory, threads.sockets, threads.busy, meters);

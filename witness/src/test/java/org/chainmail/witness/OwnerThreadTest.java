@@ -60,6 +60,7 @@ class OwnerThreadTest {
     DirectoryState directory = new DirectoryState();
     PartitionOwner owner =
         new PartitionOwner(
+            config,
             store,
             issuer.anchor().newTrust(Ed25519.portable()),
             directory,

@@ -42,25 +42,17 @@ public final class SimulatedWitness implements Program {
   private final SimulatedAuthority authority;
   private final Network network;
   private final Machine machine;
-  private final WitnessConfig config;
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
+  private List<HostAndPort> all;
 
   private SimulatedWitness(
       SimulatedAuthority authority, Network network, List<HostAndPort> all, int partition) {
     this.authority = authority;
     this.network = network;
+    this.all = all;
     HostAndPort own = all.get(partition);
     machine = new Machine(authority.machine().world(), own.getHost(), Machine.Uplink.DATA_CENTRE);
-    config =
-        new WitnessConfig(
-            Path.of("heads"),
-            InetSocketAddress.createUnresolved(own.getHost(), own.getPort()),
-            Optional.empty(),
-            all,
-            partition,
-            WitnessConfig.LONGEST_ROUND,
-            WitnessConfig.DEFAULT_MAX_DEVICES);
     signer = authority.certify(Role.WITNESS, name());
     mirror = authority.mirrorOn(machine);
   }
@@ -75,8 +67,26 @@ public final class SimulatedWitness implements Program {
         .toList();
   }
 
+  /** As an operator changes its settings, which it reads when it next starts. */
+  public void listAmong(List<SimulatedWitness> witnesses) {
+    all = witnesses.stream().map(witness -> Network.addressOf(witness.name())).toList();
+  }
+
+  private WitnessConfig config() {
+    HostAndPort own = Network.addressOf(name());
+    return new WitnessConfig(
+        Path.of("heads"),
+        InetSocketAddress.createUnresolved(own.getHost(), own.getPort()),
+        Optional.empty(),
+        all,
+        all.indexOf(own),
+        WitnessConfig.LONGEST_ROUND,
+        WitnessConfig.DEFAULT_MAX_DEVICES);
+  }
+
   @Override
   public void start() {
+    WitnessConfig config = config();
     SimulatedProcess process = machine.start();
     SimulatedThread sockets = process.newThread();
     Databases disk = machine.disk().databases(true);
@@ -87,7 +97,7 @@ public final class SimulatedWitness implements Program {
             signer,
             authority.trust(),
             mirror.directory(),
-            openDatabase(disk),
+            openDatabase(disk, config.data()),
             disk.files(config.data()),
             (_, _) -> NO_LODGEMENTS,
             new WitnessService.Threads(
@@ -108,9 +118,9 @@ public final class SimulatedWitness implements Program {
                 (owner, open) -> network.dial(sockets, owner, signer.certificate(), open)));
   }
 
-  private Database openDatabase(Databases disk) {
+  private static Database openDatabase(Databases disk, Path data) {
     try {
-      return disk.open(config.data());
+      return disk.open(data);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

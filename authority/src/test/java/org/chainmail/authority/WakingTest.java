@@ -163,6 +163,19 @@ class WakingTest {
   }
 
   @Test
+  void aWakingThatComesPastTheRateOutlastsARestart() throws Exception {
+    subscribe(bob, "/bob");
+    for (int i = 0; i < 100; i++) {
+      wake("nobody");
+    }
+    wake("bob");
+
+    hospital.restart();
+
+    assertThat(next().path).isEqualTo("/bob");
+  }
+
+  @Test
   void aWakingAndACallThatComePastTheRateStillGo() throws Exception {
     subscribe(bob, "/bob");
     Signer cleo = hospital.device("cleo");

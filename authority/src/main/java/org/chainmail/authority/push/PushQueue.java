@@ -1,7 +1,10 @@
 package org.chainmail.authority.push;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.authority.push.PushSender.Answer;
 import org.chainmail.authority.push.PushSender.Result;
@@ -56,6 +61,7 @@ final class PushQueue implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Turns<Certificate>> turnsByService = new HashMap<>();
   private final Map<Certificate, Phone> phones = new HashMap<>();
+  private final Set<Certificate> putOff = new HashSet<>();
   private final Map<Result, AtomicLong> results = new EnumMap<>(Result.class);
 
   PushQueue(
@@ -84,17 +90,45 @@ final class PushQueue implements AutoCloseable {
                 .register(registry));
   }
 
-  void resume(String asker) throws IOException {
-    for (Certificate device : owed.all()) {
-      if (subscriptionOf(device).isPresent()) {
-        add(asker, device);
-      } else {
-        owed.remove(device);
+  void resume(String asker, List<Certificate> listed) throws IOException {
+    Set<Hash> ids = owed.all();
+    List<Certificate> due = wakeable(listed.stream().filter(it -> ids.contains(it.id())).toList());
+    Sets.difference(ids, due.stream().map(Certificate::id).collect(toSet())).forEach(owed::remove);
+    add(asker, due);
+  }
+
+  /** Stores pushes that will be added later. */
+  void putOff(List<Certificate> devices) {
+    store(devices, putOff::add);
+  }
+
+  void add(String asker, List<Certificate> devices) {
+    store(
+        devices,
+        device -> {
+          putOff.remove(device);
+          line(asker, device);
+        });
+  }
+
+  private void store(List<Certificate> devices, Consumer<Certificate> then) {
+    List<Certificate> wakeable = wakeable(devices);
+    for (Certificate device : wakeable) {
+      synchronized (this) {
+        owed.add(device.id());
+        then.accept(device);
       }
+    }
+    if (!wakeable.isEmpty()) {
+      owed.sync();
     }
   }
 
-  synchronized void add(String asker, Certificate device) {
+  private List<Certificate> wakeable(List<Certificate> devices) {
+    return devices.stream().filter(it -> subscriptionOf(it).isPresent()).toList();
+  }
+
+  private synchronized void line(String asker, Certificate device) {
     Optional<String> service = subscriptionOf(device).flatMap(this::serviceOf);
     if (service.isPresent()) {
       Phone phone = phones.computeIfAbsent(device, _ -> new Phone());
@@ -130,15 +164,14 @@ final class PushQueue implements AutoCloseable {
       served = Set.copyOf(phone.askers);
       phone.askers.clear();
     }
-    owed.add(device);
     try {
       Optional<Duration> retry = push(device, phone.failures);
-      if (retry.isEmpty()) {
-        owed.remove(device);
-      }
       synchronized (this) {
         phone.failures = retry.isPresent() ? phone.failures + 1 : 0;
         retry.ifPresent(_ -> phone.askers.addAll(served));
+        if (phone.askers.isEmpty() && !putOff.contains(device)) {
+          owed.remove(device.id());
+        }
       }
       long millis = retry.orElse(BETWEEN_PUSHES).toMillis();
       var _ = timer.schedule(() -> onRested(device, phone), millis, TimeUnit.MILLISECONDS);
@@ -152,7 +185,7 @@ final class PushQueue implements AutoCloseable {
     if (phone.askers.isEmpty() || subscriptionOf(device).isEmpty()) {
       phones.remove(device);
     } else {
-      Set.copyOf(phone.askers).forEach(asker -> add(asker, device));
+      Set.copyOf(phone.askers).forEach(asker -> line(asker, device));
     }
   }
 
@@ -197,12 +230,6 @@ final class PushQueue implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    phones.forEach(
-        (device, phone) -> {
-          if (!phone.askers.isEmpty()) {
-            owed.add(device);
-          }
-        });
     threads.shutdownNow();
     sender.close();
   }

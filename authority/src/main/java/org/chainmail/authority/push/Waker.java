@@ -1,5 +1,6 @@
 package org.chainmail.authority.push;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.Staff;
 
 /**
  * Wakes people's phones for the sender of an urgent message. It cannot check that there is one, but
@@ -41,8 +43,7 @@ public final class Waker implements AutoCloseable {
   private final PushQueue queue;
   private final BackupCalls calls;
   private final ArmedWakings armed;
-  private final WakingPace pace =
-      new WakingPace(timer, (asker, users) -> wakeAll(asker.name(), users));
+  private final WakingPace pace;
 
   public Waker(
       PushServices services,
@@ -58,6 +59,11 @@ public final class Waker implements AutoCloseable {
     PushSender sender = new PushSender(vapid, WebTrust.ofThisMachine());
     OwedPushes owed = new OwedPushes(folder.resolve(WakingFiles.OWED));
     queue = new PushQueue(services, subscriptions, owed, sender, directory::isRevoked, timer);
+    pace =
+        new WakingPace(
+            timer,
+            (asker, users) -> wakeAll(asker.name(), users),
+            users -> queue.putOff(devicesOf(users)));
     calls =
         new BackupCalls(
             folder.resolve(WakingFiles.CALLS), directory.decrees(), timer, this::wakeRota);
@@ -66,7 +72,9 @@ public final class Waker implements AutoCloseable {
 
   /** Takes up what the folder holds. Give it the subscriptions first. */
   public void resume() throws IOException {
-    queue.resume(THE_ROTA);
+    queue.resume(
+        THE_ROTA,
+        devicesOf(Streams.stream(directory.staff().after("")).map(Staff.Member::user).toList()));
     calls.resume();
     armed.resume();
   }
@@ -130,12 +138,15 @@ public final class Waker implements AutoCloseable {
   }
 
   private void wakeAll(String asker, List<UserId> users) {
-    users.forEach(user -> directory.devices(user).forEach(device -> queue.add(asker, device)));
+    queue.add(asker, devicesOf(users));
+  }
+
+  private List<Certificate> devicesOf(List<UserId> users) {
+    return users.stream().flatMap(user -> directory.devices(user).stream()).toList();
   }
 
   @Override
   public void close() {
-    pace.flush();
     queue.close();
     timer.shutdownNow();
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -22,12 +23,20 @@ final class WakingPace {
 
   private final ScheduledExecutorService timer;
   private final BiConsumer<UserId, List<UserId>> wake;
+  private final Consumer<List<UserId>> store;
   private final SetMultimap<UserId, UserId> waiting = LinkedHashMultimap.create();
   private final LoadingCache<UserId, AtomicInteger> requests =
       Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build(_ -> new AtomicInteger());
 
-  /** {@code wake} is given who asks, and whom to wake. */
-  WakingPace(ScheduledExecutorService timer, BiConsumer<UserId, List<UserId>> wake) {
+  /**
+   * {@code wake} is given who asks, and whom to wake. {@code store} keeps those who wait through a
+   * restart.
+   */
+  WakingPace(
+      ScheduledExecutorService timer,
+      BiConsumer<UserId, List<UserId>> wake,
+      Consumer<List<UserId>> store) {
+    this.store = store;
     this.timer = timer;
     this.wake = wake;
   }
@@ -39,13 +48,9 @@ final class WakingPace {
     if (requests.get(asker).incrementAndGet() <= AT_ONCE_A_MINUTE) {
       wake.accept(asker, users);
     } else {
+      store.accept(users);
       putOff(asker, users);
     }
-  }
-
-  /** Passes on all that waits. */
-  synchronized void flush() {
-    List.copyOf(waiting.keySet()).forEach(asker -> wake.accept(asker, take(asker)));
   }
 
   private synchronized void putOff(UserId asker, List<UserId> users) {

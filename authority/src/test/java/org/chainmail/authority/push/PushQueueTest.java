@@ -39,6 +39,7 @@ class PushQueueTest {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   private final List<Certificate> strangers = new ArrayList<>();
+  private OwedPushes owed;
   private Certificate ben;
   private Certificate cleo;
 
@@ -51,11 +52,12 @@ class PushQueueTest {
     }
     ben = subscribed("ben", service);
     cleo = subscribed("cleo", otherService);
+    owed = new OwedPushes(Files.createDirectory(folder.resolve("owed")));
     queue =
         new PushQueue(
             new PushServices(List.of(service.origin(), otherService.origin()), Optional.empty()),
             new Subscriptions(folder),
-            new OwedPushes(folder.resolve("owed")),
+            owed,
             new PushSender(
                 new Vapid("mailto:it@example.org", new byte[] {1}, InstantSource.system()),
                 WebTrust.withAlso(List.of(service.rootFile, otherService.rootFile))),
@@ -67,9 +69,9 @@ class PushQueueTest {
   @Test
   void aPushWaitsForOneOfAFloodEvenIfItsPhoneIsLastInThatFlood() throws Exception {
     Push held = flood();
-    queue.add("flooder", ben);
+    queue.add("flooder", List.of(ben));
 
-    queue.add("ada", ben);
+    queue.add("ada", List.of(ben));
 
     held.answer(201, "");
     Push floods = service.next();
@@ -82,7 +84,7 @@ class PushQueueTest {
   void aServiceThatHangsHoldsUpNoOther() throws Exception {
     flood();
 
-    queue.add("flooder", cleo);
+    queue.add("flooder", List.of(cleo));
 
     assertThat(otherService.next().path()).isEqualTo("/cleo");
     assertThat(count("try_again")).as("pushes that timed out first").isZero();
@@ -90,9 +92,9 @@ class PushQueueTest {
 
   @Test
   void aRefusalIsCountedAndWhatWasAskedMeanwhileStillGoes() throws Exception {
-    queue.add("ada", ben);
+    queue.add("ada", List.of(ben));
     Push first = service.next();
-    queue.add("dara", ben);
+    queue.add("dara", List.of(ben));
 
     first.answer(403, "BadJwtToken");
     service.next().answer(201, "");
@@ -102,19 +104,41 @@ class PushQueueTest {
 
   @Test
   void aPushThatIsUnansweredAtAStopIsOwed() throws Exception {
-    OwedPushes owed = new OwedPushes(folder.resolve("owed"));
-    assertThat(owed.all()).isEmpty();
-    queue.add("ada", ben);
+    queue.add("ada", List.of(ben));
     service.next();
 
     queue.close();
 
-    assertThat(owed.all()).containsExactly(ben);
+    assertThat(owed.all()).containsExactly(ben.id());
+  }
+
+  @Test
+  void aPushThatWaitsForItsTurnIsOwedBeforeAnyStop() throws Exception {
+    flood();
+
+    queue.add("ada", List.of(ben));
+
+    assertThat(owed.all()).contains(ben.id());
+  }
+
+  @Test
+  void anEarlierPushDoesNotSettleOneThatWasPutOffMeanwhile() throws Exception {
+    queue.add("ada", List.of(ben));
+    Push first = service.next();
+    queue.putOff(List.of(ben));
+    queue.add("ada", List.of(cleo));
+
+    first.answer(201, "");
+    await().until(() -> count("taken") == 1);
+    otherService.next().answer(201, "");
+
+    await().until(() -> !owed.all().contains(cleo.id()));
+    assertThat(owed.all()).containsExactly(ben.id());
   }
 
   /** Fills every place, and gives one of the pushes that hold them. */
   private Push flood() throws InterruptedException {
-    strangers.forEach(device -> queue.add("flooder", device));
+    queue.add("flooder", strangers);
     for (int i = 1; i < PushQueue.SENT_AT_ONCE; i++) {
       service.next();
     }

@@ -49,7 +49,8 @@ final class PushQueue implements AutoCloseable {
     /** From the start of a push until the next may go. */
     boolean busy;
 
-    int failures;
+    /** How often it has been tried since it was last asked for. */
+    int tries;
   }
 
   private final PushServices services;
@@ -107,6 +108,10 @@ final class PushQueue implements AutoCloseable {
         devices,
         device -> {
           putOff.remove(device);
+          Phone phone = phones.get(device);
+          if (phone != null) {
+            phone.tries = 0;
+          }
           line(asker, device);
         });
   }
@@ -155,6 +160,7 @@ final class PushQueue implements AutoCloseable {
   private void onTurn(Certificate device) {
     Phone phone;
     Set<String> served;
+    int failures;
     synchronized (this) {
       phone = phones.get(device);
       if (phone == null || phone.busy) {
@@ -163,11 +169,11 @@ final class PushQueue implements AutoCloseable {
       phone.busy = true;
       served = Set.copyOf(phone.askers);
       phone.askers.clear();
+      failures = phone.tries++;
     }
     try {
-      Optional<Duration> retry = push(device, phone.failures);
+      Optional<Duration> retry = push(device, failures);
       synchronized (this) {
-        phone.failures = retry.isPresent() ? phone.failures + 1 : 0;
         retry.ifPresent(_ -> phone.askers.addAll(served));
         if (phone.askers.isEmpty() && !putOff.contains(device)) {
           owed.remove(device.id());

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ScheduledExecutorService;
 import org.chainmail.authority.push.StandInService.Push;
 import org.chainmail.authority.web.WebTrust;
@@ -36,7 +38,15 @@ class PushQueueTest {
   @AutoClose private PushQueue queue;
 
   @AutoClose("shutdownNow")
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(1) {
+        @Override
+        public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+          return super.schedule(task, skipsRests ? 0 : delay, unit);
+        }
+      };
+
+  private volatile boolean skipsRests;
 
   private final List<Certificate> strangers = new ArrayList<>();
   private OwedPushes owed;
@@ -134,6 +144,28 @@ class PushQueueTest {
 
     await().until(() -> !owed.all().contains(cleo.id()));
     assertThat(owed.all()).containsExactly(ben.id());
+  }
+
+  @Test
+  void aPushThatIsAskedForLateInAnOutageHasAllItsOwnTries() throws Exception {
+    skipsRests = true;
+    queue.add("ada", List.of(ben));
+    for (int i = 0; i < 7; i++) {
+      service.next().answer(503, "");
+    }
+    Push lastButOne = service.next();
+
+    queue.add("dara", List.of(ben));
+
+    lastButOne.answer(503, "");
+    for (int i = 0; i < 8; i++) {
+      service.next().answer(503, "");
+      int tries = 9 + i;
+      await().until(() -> count("try_again") + count("given_up") == tries);
+      assertThat(count("given_up")).isZero();
+    }
+    service.next().answer(201, "");
+    await().until(() -> count("taken") == 1);
   }
 
   /** Fills every place, and gives one of the pushes that hold them. */

@@ -46,11 +46,18 @@ record Composition(
   /**
    * It may cite any of the parts. A repeat under the same id uploads nothing, and gives the first
    * send.
+   *
+   * @param conversation the part in which the options' "seen" counts, even if a newer is known by
+   *     now
    */
-  Send send(DeviceAction action, Device device, List<Conversation> parts, SendOptions options)
+  Send send(
+      DeviceAction action,
+      Device device,
+      List<Conversation> parts,
+      Conversation conversation,
+      SendOptions options)
       throws IOException, InterruptedException, ExecutionException {
     Conversation named = parts.getLast();
-    Conversation conversation = Successors.onFrom(device, named).getLast();
     Optional<Outcome> known =
         options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
     if (known.isPresent()) {

@@ -23,7 +23,7 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
 
   void onSavedIn(ConversationId part) {
     if (onShown(part)) {
-      action.tell("Numbers start again after a restore. That one counts in %s.".formatted(part));
+      action.tell("Numbers start again after a restore. This one counts in %s.".formatted(part));
     }
   }
 
@@ -67,7 +67,8 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
     return ConversationFinder.isIdOf(name, named);
   }
 
+  /** A shared PC cannot tell, since it keeps nothing between commands. */
   private boolean wereGiven() {
-    return device.note(GIVEN + named.id()).join().isPresent();
+    return action.shared != null || device.note(GIVEN + named.id()).join().isPresent();
   }
 }

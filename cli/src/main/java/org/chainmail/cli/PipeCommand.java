@@ -271,7 +271,11 @@ final class PipeCommand extends DeviceAction {
       throw new CommandFailure(
           "A \"feed\" reads nothing, so it is not \"strict\" and has no \"seen\".");
     }
-    options = request.feed() ? options.asFeed() : sight(device, parts, request).declareIn(options);
+    Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
+    options =
+        request.feed()
+            ? options.asFeed()
+            : sight(device, parts, newest, request).declareIn(options);
     Path file = request.file() == null ? null : Path.of(request.file());
     return new Composition(
             required(request.text(), "text"),
@@ -279,15 +283,15 @@ final class PipeCommand extends DeviceAction {
             request.reply(),
             request.correct(),
             file)
-        .send(this, device, parts, options);
+        .send(this, device, parts, newest, options);
   }
 
   /**
    * An index counts in the part that was named, and says nothing of a later one. One that could
    * count in several says nothing at all, and holds up no call.
    */
-  private Sight sight(Device device, List<Conversation> parts, PipeRequest request) {
-    Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
+  private Sight sight(
+      Device device, List<Conversation> parts, Conversation newest, PipeRequest request) {
     Long seen = request.seen();
     Long index = seen == null ? request.reply() : seen;
     if (index == null) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -85,6 +86,7 @@ final class SendCommand extends DeviceAction {
   /** A send, or with none the end of the input. */
   private record InFlight(@Nullable Send send, long sentNanos) {}
 
+  private @Nullable LaterNumbers laterNumbers;
   private long lastSaved = -1;
   private @Nullable ConversationId lastSavedIn;
 
@@ -99,7 +101,7 @@ final class SendCommand extends DeviceAction {
     Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
         feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);
-    LaterNumbers laterNumbers = new LaterNumbers(this, device, name, named);
+    laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);
@@ -109,13 +111,15 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
-      status = reportWithin(patience, message.send(this, device, parts, options));
+      status = reportWithin(patience, message.send(this, device, parts, conversation, options));
     } else {
       // The input may go on for hours, and nobody should write into the void for that long.
       tellCautionsEarly(conversation);
       Lines lines = new Lines(System.in, Limits.TEXT_BYTES);
       status =
-          strict ? sendInTurn(conversation, lines, options) : sendAll(conversation, lines, options);
+          strict
+              ? sendInTurn(device, conversation, lines, options)
+              : sendAll(conversation, lines, options);
     }
     if (status == Exit.PENDING) {
       tellPending();
@@ -126,7 +130,6 @@ final class SendCommand extends DeviceAction {
     conversation = Successors.onFrom(device, conversation).getLast();
     new Reminders(this, device, conversation).tellAuthor();
     if (lastSavedIn != null) {
-      laterNumbers.onSavedIn(lastSavedIn);
       checkCrossing(conversation);
       tellOfAudience(conversation);
     }
@@ -154,7 +157,11 @@ final class SendCommand extends DeviceAction {
     Outcome outcome = send.await(limit);
     if (outcome instanceof Outcome.Saved saved) {
       lastSaved = saved.index();
-      lastSavedIn = saved.receipt().conversation();
+      ConversationId part = saved.receipt().conversation();
+      if (!part.equals(lastSavedIn)) {
+        Objects.requireNonNull(laterNumbers).onSavedIn(part);
+      }
+      lastSavedIn = part;
     }
     return report(send, outcome);
   }
@@ -194,8 +201,9 @@ final class SendCommand extends DeviceAction {
   }
 
   /** Each strict line must directly follow the one before, so the first miss ends the input. */
-  private int sendInTurn(Conversation conversation, Lines lines, SendOptions first)
+  private int sendInTurn(Device device, Conversation start, Lines lines, SendOptions first)
       throws IOException, InterruptedException {
+    Conversation conversation = start;
     SendOptions options = first;
     for (String line = lines.next(); line != null; line = lines.next()) {
       int status = reportWithin(patience, lineOf(line).sendTo(conversation, options));
@@ -203,6 +211,7 @@ final class SendCommand extends DeviceAction {
         tell("Any further lines were not sent.");
         return status;
       }
+      conversation = device.conversation(Objects.requireNonNull(lastSavedIn));
       options = options.withSeen(lastSaved);
     }
     return Exit.DONE;

@@ -41,6 +41,8 @@ class RestoreIT {
       String scans = ward.create("alice", "Scans", "bob");
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
+      String drips = ward.create("alice", "Drips", "bob");
+      ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 4)).succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
       ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
@@ -101,11 +103,21 @@ class RestoreIT {
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
+      aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
       aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
     }
+  }
+
+  private static void aNumberIsRememberedThoughItsCommandIsKilled(Ward ward, String old) {
+    Typed typing = ward.as("alice", "send", old, "-").input(List.of("Bed 9: 100 units"));
+    await().atMost(Typed.PATIENCE).until(() -> typing.out().contains("saved at 1"));
+    typing.kill();
+
+    assertThat(ward.as("alice", "send", old, "10 units", "--correct=1").exitsWith(Exit.ERROR).err())
+        .contains("#1 could be either");
   }
 
   private static void anOldIdChangesThePresentMembers(Ward ward, String old) {

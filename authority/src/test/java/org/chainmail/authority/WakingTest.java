@@ -163,6 +163,18 @@ class WakingTest {
   }
 
   @Test
+  void theBackupsPhoneIsWokenThoughHerOwnDesktopPassesTheCallOn() throws Exception {
+    Signer phone = hospital.device("cleo");
+    subscribe(phone, "/cleo");
+    UserId renal = role("Renal", bob, phone, 3600);
+    call(alice, renal, false);
+
+    call(hospital.device("cleo"), renal, Wake.Call.Stage.PASSED_ON);
+
+    assertThat(next().path).isEqualTo("/cleo");
+  }
+
+  @Test
   void aWakingThatComesPastTheRateOutlastsARestart() throws Exception {
     subscribe(bob, "/bob");
     for (int i = 0; i < 100; i++) {
@@ -321,11 +333,15 @@ class WakingTest {
   }
 
   private UserId role(String name, Signer holder, Signer backup) throws IOException {
+    return role(name, holder, backup, 2);
+  }
+
+  private UserId role(String name, Signer holder, Signer backup, int patience) throws IOException {
     UserId holding = holder.certificate().subject();
     ListRole order =
         ListRole.newBuilder()
             .setName(name)
-            .setPatienceSeconds(2)
+            .setPatienceSeconds(patience)
             .addPeople(holding.name())
             .addPeople(backup.certificate().subject().name())
             .build();
@@ -336,11 +352,15 @@ class WakingTest {
   }
 
   private void call(Signer device, UserId role, boolean answered) throws IOException {
+    call(device, role, answered ? Wake.Call.Stage.ANSWERED : Wake.Call.Stage.OPENED);
+  }
+
+  private void call(Signer device, UserId role, Wake.Call.Stage stage) throws IOException {
     Wake.Call.Builder call =
         Wake.Call.newBuilder()
             .setRole(role.name())
             .setMessage(Protos.bytes(Hash.ZERO))
-            .setStage(answered ? Wake.Call.Stage.ANSWERED : Wake.Call.Stage.OPENED);
+            .setStage(stage);
     hospital.ask(device, AuthorityRequest.newBuilder().setWake(Wake.newBuilder().addCalls(call)));
   }
 

@@ -92,7 +92,7 @@ final class BackupCalls {
   private final Cache<Call, Boolean> ended =
       Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofHours(1)).build();
 
-  /** {@code wake} is given who asks, and whom to wake. */
+  /** {@code wake} is given the caller, who is spared, and whom to wake. */
   BackupCalls(
       Path folder,
       Decrees decrees,
@@ -125,7 +125,8 @@ final class BackupCalls {
     switch (told.getStage()) {
       case OPENED -> open(asker, call.role, call.message);
       case PASSED_ON -> {
-        wake.accept(asker, duty.nextCalled());
+        // The asker may be the backup's own desktop, with nobody at it.
+        wake.accept(open == null ? call.role : open.caller, duty.nextCalled());
         if (open != null && hasSay) {
           long dueMillis = Math.min(open.dueMillis, System.currentTimeMillis());
           Woken woken = new Woken(open.woken.first, duty.nextCalled());

@@ -1,27 +1,12 @@
 // The key that encrypts everything stored. It rests in IndexedDB, wrapped under a key that the
 // browser will use but never reveal to a script.
 
-const DATABASE = "chainmail";
-const KEYS = "keys";
+import { indexedStore } from "./indexed.js";
+
+const withKeys = indexedStore("chainmail", "keys");
 const NAME = "data";
 
 /** @typedef {{ wrapper: CryptoKey, iv: Uint8Array<ArrayBuffer>, box: ArrayBuffer }} Kept */
-
-/** @template T @param {IDBTransactionMode} mode @param {(keys: IDBObjectStore) => IDBRequest<T>} use @returns {Promise<T>} */
-function withKeys(mode, use) {
-  return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(KEYS);
-    opening.onerror = () => reject(opening.error);
-    opening.onsuccess = () => {
-      const transaction = opening.result.transaction(KEYS, mode, { durability: "strict" });
-      const request = use(transaction.objectStore(KEYS));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
-      opening.result.close();
-    };
-  });
-}
 
 export async function keptKey() {
   /** @type {Kept | undefined} */

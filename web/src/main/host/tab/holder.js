@@ -5,22 +5,19 @@ import { explain } from "page/problems.js";
 import { redraw, state } from "page/state.js";
 import { abandonCalls } from "./calls.js";
 import { isAboutToJoin } from "./entrance.js";
-import { forgetStay, keepStay } from "./locked-stays.js";
+import { forgetStay, keepStay, recoverStays } from "./locked-stays.js";
 import { workerScript } from "./scripts.js";
+import { isSharedPc } from "./shared-entrance.js";
 
 /** Why this browser cannot run the device, if this tab has found that it cannot. */
 export let whyNot = "";
 
 let turn = new AbortController();
 
-/** @param {string} json */
-function keepOrSayWhyNot(json) {
-  try {
-    keepStay(json);
-  } catch (error) {
-    state.problem = `What you write will be lost when this computer locks. ${explain(error)}`;
-    redraw();
-  }
+/** @param {unknown} error */
+function sayWhyNothingIsKept(error) {
+  state.problem = `What you write may be lost when this computer locks. ${explain(error)}`;
+  redraw();
 }
 
 /** @param {AbortSignal} ended */
@@ -43,7 +40,7 @@ function hold(ended) {
     worker.onmessage = (/** @type {MessageEvent<ToHolder>} */ { data }) => {
       if (data.kind === "restart") startAgain(data.why, data.pauseMs);
       else if (data.kind === "forget-stay") forgetStay(data.name);
-      else keepOrSayWhyNot(data.json);
+      else keepStay(data.json).catch(sayWhyNothingIsKept);
     };
     worker.onerror = () => startAgain("It did not load, or ran into a fault. It will try again.", 5000);
   });
@@ -53,7 +50,12 @@ function queueUp() {
   turn.abort();
   turn = new AbortController();
   const { signal } = turn;
-  navigator.locks.request("device", { signal }, () => signal.aborted || hold(signal)).catch(() => {});
+  navigator.locks
+    .request("device", { signal }, async () => {
+      if (isSharedPc()) await recoverStays().catch(sayWhyNothingIsKept);
+      return signal.aborted || hold(signal);
+    })
+    .catch(() => {});
 }
 
 export function offerToRunDevice() {

@@ -135,6 +135,22 @@ class SharedPcTest extends BrowserTest {
     assertThat(pc.page().evaluate("localStorage.getItem('sealed old')")).isNull();
   }
 
+  @Test
+  void unsentTextOutlastsACrashThatTakesTheLatestOfLocalStorage() throws IOException {
+    Object onDisk = pc.page().evaluate("({ ...localStorage })");
+    leaveAMessage();
+    network.mend();
+
+    pc.page()
+        .evaluate(
+            "onDisk => { localStorage.clear(); Object.assign(localStorage, onDisk) }", onDisk);
+    pc.page().reload();
+
+    assertThat(pc.find(".entrance")).containsText("1 message written here may not have been sent");
+    enter("Unlock");
+    assertThat(pc.message("Never left")).containsText("Not sent");
+  }
+
   private void leaveAMessage() throws IOException {
     network.cut();
     pc.send("Never left");

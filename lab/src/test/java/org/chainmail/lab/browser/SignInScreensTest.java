@@ -172,7 +172,7 @@ class SignInScreensTest extends BrowserTest {
     pc.page().waitForResponse(it -> it.url().contains("/logout?"), () -> pc.press("Sign out"));
 
     assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
-    assertThat(stored(pc)).isEqualTo("shared,yes");
+    assertThat(stored(pc)).matches("revision of stays,\\d+,shared,yes");
     colleague.resume();
     await()
         .untilAsserted(
@@ -373,11 +373,18 @@ class SignInScreensTest extends BrowserTest {
         tab.page()
             .evaluate(
                 """
-        async () => [
-          ...Object.entries(localStorage).map(([key, value]) => [key, value.replace(/"sealed":"[^"]*"/, "")]),
-          ...Object.entries(sessionStorage),
-          ...(await Array.fromAsync((await navigator.storage.getDirectory()).keys())),
-        ].join()
+        async () => {
+          const withoutCiphertext = ([key, value]) => [key, value.replace(/"sealed":"[^"]*"/, "")];
+          const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+          const database = await result(indexedDB.open("chainmail-stays"));
+          const copy = await result(database.transaction("copy").objectStore("copy").get("all"));
+          return [
+            ...Object.entries(localStorage).sort().map(withoutCiphertext),
+            ...copy.stays.map(withoutCiphertext),
+            ...Object.entries(sessionStorage),
+            ...(await Array.fromAsync((await navigator.storage.getDirectory()).keys())),
+          ].join();
+        }
         """);
   }
 }

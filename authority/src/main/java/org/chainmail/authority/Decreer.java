@@ -5,6 +5,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +185,7 @@ final class Decreer {
   DirectoryChange.Builder listRoles(List<ListRole> orders) throws AuthorityRefusal {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     Set<UserId> seen = new HashSet<>();
+    Map<String, String> spellings = spellingsOfRoles();
     long replacedBytes = 0;
     for (ListRole order : orders) {
       UserId role = roleNamed(order.getName());
@@ -193,6 +195,12 @@ final class Decreer {
       check(order, role, people);
       if (!seen.add(role)) {
         throw new AuthorityRefusal("there are two orders about " + order.getName());
+      }
+      String twin = spellings.putIfAbsent(Names.looseRoleKey(order.getName()), order.getName());
+      if (old.isEmpty() && twin != null) {
+        throw new AuthorityRefusal(
+            "\"%s\" would be a second role beside \"%s\". Spell it as that is, or name it otherwise"
+                .formatted(order.getName(), twin));
       }
       int patience =
           order.getPatienceSeconds() != 0
@@ -219,6 +227,16 @@ final class Decreer {
           "the rotas of all roles may take 4 MiB, which is about 10,000 roles of 20 people");
     }
     return change;
+  }
+
+  /** The names of the roles that have not ended. */
+  private Map<String, String> spellingsOfRoles() {
+    Map<String, String> spellings = new HashMap<>();
+    directory.decrees().all().getRotasList().stream()
+        .map(encoded -> Rota.decode(encoded.toByteArray()))
+        .filter(rota -> !rota.people().isEmpty())
+        .forEach(rota -> spellings.put(Names.looseRoleKey(rota.name()), rota.name()));
+    return spellings;
   }
 
   private void check(ListRole order, UserId role, List<UserId> people) throws AuthorityRefusal {

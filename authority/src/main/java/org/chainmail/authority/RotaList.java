@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +63,7 @@ public final class RotaList {
             "needs a column headed role, and one headed user, login or email. Name another with --user-column.");
     int roleColumn = StaffColumns.find(sheet.headings(), null, ROLE);
     int userColumn = StaffColumns.user(sheet.headings(), userHeading);
+    refuseSeconds(sheet, userColumn);
     refuseSchedule(sheet, List.of(roleColumn, userColumn));
     Map<String, ListRole.Builder> roles = new LinkedHashMap<>();
     List<String> names = new ArrayList<>();
@@ -82,6 +84,24 @@ public final class RotaList {
               .addPeople(Sheet.login(StaffColumns.cell(row.cells(), userColumn)).name());
         });
     return roles.values().stream().map(ListRole.Builder::build).toList();
+  }
+
+  /** Whoever is in a column that was passed over would never be called. */
+  private static void refuseSeconds(Sheet sheet, int userColumn) throws IOException {
+    List<String> logins = List.of(withoutNumber(sheet.headings().get(userColumn)));
+    for (List<String> kind : List.of(ROLE, logins)) {
+      List<String> rivals =
+          sheet.headings().stream().filter(it -> kind.contains(withoutNumber(it))).toList();
+      if (rivals.size() > 1) {
+        throw new IOException(
+            "Nothing was changed. %s has columns headed \"%s\", and only one can count. Give it one column of roles and one of logins."
+                .formatted(sheet.file(), String.join("\" and \"", rivals)));
+      }
+    }
+  }
+
+  private static String withoutNumber(String heading) {
+    return CharMatcher.inRange('0', '9').trimTrailingFrom(StaffColumns.key(heading));
   }
 
   /** Whoever wrote such columns expects them to decide who is called, and they would not. */

@@ -140,6 +140,17 @@ class DecreesTest {
   }
 
   @Test
+  void aRoleInOtherPunctuationIsNotMadeBesideTheFirst() throws Exception {
+    list("Cardiology on call", "ann");
+
+    for (String name : List.of("Cardiology (on call)", "Cardiology: on call")) {
+      assertThatThrownBy(() -> list(name, "bob"))
+          .hasMessageContaining("beside \"Cardiology on call\"");
+    }
+    assertThat(list("Cardiology+ on call", "bob")).hasSize(1);
+  }
+
+  @Test
   void someoneWhoIsListedAgainHoldsNothingUntilTheNextHandover() throws Exception {
     enrol("cy");
     Handover first =

@@ -42,6 +42,19 @@ class RotaListTest {
         .hasMessageContainingAll("Nothing was changed", '"' + heading + '"');
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "On-call role,Login,Role | Cardiology,cleo,Registrar | On-call role",
+        "Role,Login,,Role,Login | Renal,ada,,Cardiology,cleo | Role",
+        "Role,Login,Login 2 | Cardiology,ada,cleo | Login 2"
+      })
+  void aSecondColumnOfRolesOrLoginsIsRefusedByName(String headings, String row, String second) {
+    assertThatThrownBy(() -> read(headings + "\n" + row + "\n"))
+        .hasMessageContainingAll("Nothing was changed", '"' + second + '"');
+  }
+
   @Test
   void columnsThatOnlyDescribeAPersonAreLeftAlone() throws IOException {
     assertThat(

@@ -40,6 +40,11 @@ public final class Names {
     return key.toString();
   }
 
+  /** As {@link #roleKey}, but without brackets, dashes and all other punctuation. */
+  public static String looseRoleKey(String name) {
+    return roleKey(name.replaceAll("(?<!\\d\\s?)\\p{P}|\\p{P}(?!\\s?\\d)", ""));
+  }
+
   public static boolean sameRole(String name, String other) {
     return roleKey(name).equals(roleKey(other));
   }

@@ -296,6 +296,8 @@ class Posts:
         return [result for result in self.history.get(accession, []) if result.text and not isinstance(result, Doubt)]
 
     def latest(self, accession: str) -> str:
+        if accession.upper() not in self.history:
+            accession = accession.rstrip(".,?!") or accession
         history = self.history.get(accession.upper())
         return (history[-1].text if history else "") or f"No result yet for {accession}"
 

@@ -203,6 +203,7 @@ def as_login(text: str) -> str:
 def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
     seats: Seats = defaultdict(dict)
     half_rows: dict[str, tuple[str, str]] = {}
+    named: list[str] = []
     with file.open(encoding="utf-8-sig", newline="") as text:
         first = text.readline()
         separator = max(",;\t", key=first.count)
@@ -227,8 +228,15 @@ def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
             if title and login:
                 admin = row.get("admin", "").strip().lower() == "yes"
                 seats[title][login] = admin or seats[title].get(login, False)
+                named.append(title)
             else:
                 half_rows[line] = title, login
+    spellings: dict[str, str] = {}
+    for title in seats:
+        if (other := spellings.setdefault(title.casefold(), title)) != title:
+            raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
+    founded = {title.casefold(): title for title in known}
+    seats = {title if title in known else founded.get(title.casefold(), title): them for title, them in seats.items()}
     leaving = [
         (title, login)
         for title in seats.keys() & known.keys()
@@ -236,12 +244,11 @@ def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
     ]
     for line, half in half_rows.items():
         for title, login in leaving:
-            if half in ((title, ""), ("", login)):
+            if (half[0].casefold(), half[1]) in ((title.casefold(), ""), ("", login)):
                 raise csv.Error(f"{line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
-    spellings: dict[str, str] = {}
-    for title in seats:
-        if (other := spellings.setdefault(title.casefold(), title)) != title:
-            raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
+        # A list with merged cells names each ward only once.
+        if half[1] and len(named) == len(seats):
+            raise csv.Error(f"{line} names no ward, as if cells were merged. Name the ward in every row")
     return seats
 
 

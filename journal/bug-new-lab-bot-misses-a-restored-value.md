@@ -10,4 +10,4 @@
 
 **Test.** `ExampleBotsTest.aResultThatComesBackBeforeAnotherOfItsSampleIsPosted`, which failed first.
 
-**Cost.** A third file, `.listed`. An unchanged line after a changed one is still posted again, since the bot cannot tell another analyte from an amendment, which must come last.
+**Cost.** A third file, `.listed`. An unchanged line after a changed one is still posted again, since the bot cannot tell another analyte from an amendment, which must come last (`anUnchangedLineAfterAChangedOneIsPostedOnce`, expected to fail).

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class RestoreIT {
       throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up();
-      ward.enroll("alice", "bob", "lab", "cleo", "dan");
+      ward.enroll("alice", "bob", "lab", "cleo", "dan", "eve");
       String late = ward.create("dan", "Late", "cleo");
       ward.read("cleo", late);
       String chat = ward.create("alice", "Ward 7", "bob");
@@ -41,8 +42,9 @@ class RestoreIT {
       String scans = ward.create("alice", "Scans", "bob");
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
-      String drips = ward.create("alice", "Drips", "bob");
-      ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 4)).succeeds();
+      String drips = ward.create("alice", "Drips", "bob,eve");
+      ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 300)).succeeds();
+      ward.as("eve", "read", drips).succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
       ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
@@ -104,6 +106,7 @@ class RestoreIT {
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
       aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
+      whatWasSeenBeforeARestoreSaysNothingOfTheSuccessor(ward, drips);
       aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
       ward.as("alice", "status").succeeds();
 
@@ -118,6 +121,18 @@ class RestoreIT {
 
     assertThat(ward.as("alice", "send", old, "10 units", "--correct=1").exitsWith(Exit.ERROR).err())
         .contains("#1 could be either");
+  }
+
+  /** Her device meets the successor while these are being composed. */
+  private static void whatWasSeenBeforeARestoreSaysNothingOfTheSuccessor(Ward ward, String old) {
+    String send =
+        "{'op':'send','conversation':'%s','text':'give'}".formatted(old).replace('\'', '"');
+    ward.as("eve", "pipe").input(Collections.nCopies(200, send)).succeeds();
+
+    assertThat(ward.read("bob", old))
+        .filteredOn(message -> message.get("sender").asText().equals("eve"))
+        .hasSize(200)
+        .allMatch(message -> message.get("crossed").asBoolean());
   }
 
   private static void anOldIdChangesThePresentMembers(Ward ward, String old) {

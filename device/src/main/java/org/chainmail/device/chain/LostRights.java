@@ -83,11 +83,14 @@ public final class LostRights {
 
   private void replay(OldChain chain) {
     LostRights earlier = in(chain.old(), chain.store());
+    Repeats repeats = new Repeats(chain);
     putOut.addAll(chain.putOut());
+    putOut.addAll(repeats.superseded(false));
     earlier.seatedIntruders().stream().filter(earlier.putOut::contains).forEach(putOut::add);
     intruders.addAll(putOut);
     intruders.addAll(earlier.seatedIntruders());
     demoted.addAll(chain.demoted());
+    demoted.addAll(repeats.superseded(true));
     demoted.addAll(earlier.falseAdmins());
     Cutoffs doubts = chain.doubts();
     intruders.addAll(doubts.unconfirmed());
@@ -113,7 +116,7 @@ public final class LostRights {
               || chain.old().access().revoked().contains(step.device()))) {
         disallow(step, demoted.contains(step.sender()) ? chain.seats() : List.of());
       } else if (step.needsAdmin() && successor.roster().cutoffs().upholds(step)) {
-        allow(step, new Repeats(chain));
+        allow(step, repeats);
         // A device that had no doubt of the role seats its rota unasked.
         doubtedRole.ifPresent(_ -> intruders.addAll(step.admitted()));
       }

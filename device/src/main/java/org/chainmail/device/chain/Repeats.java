@@ -6,7 +6,9 @@ import java.util.stream.Stream;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
@@ -16,9 +18,16 @@ import org.chainmail.protocol.Warrant;
  * change on the old chain, whenever that comes back.
  */
 public record Repeats(OldChain chain) {
-  /** If so, no device repeats a seat of theirs any more. */
-  public boolean isDecidedAnew(UserId user) {
-    return isDecidedBefore(Long.MAX_VALUE, user);
+  /** A seat that a part gave after its successor's founder last saw it, as it last stood there. */
+  public record LostSeat(Control.Seat seat, OldChain from) {}
+
+  /** Those of every earlier part about which nothing has been decided since. */
+  public List<LostSeat> owed() {
+    return line()
+        .flatMap(each -> each.chain.seats().stream().map(seat -> new LostSeat(seat, each.chain)))
+        .filter(lost -> bearingOn(lost.seat.user()).anyMatch(it -> it.isFor(lost.from)))
+        .filter(lost -> !isDecidedAnew(lost.seat.user()) && !isUndoneAtWitness(lost.seat))
+        .toList();
   }
 
   /** Whether the seat, if it were given now, could later be taken for a superseded repeat. */
@@ -26,9 +35,19 @@ public record Repeats(OldChain chain) {
     return !isDecidedAnew(seat.user()) && (wasGivenAndUndone(seat) || isUndoneAtWitness(seat));
   }
 
-  /** Whether a step's seat may repeat one that the old chain went on to take away. */
+  /** Whether a step's seat may repeat one that an earlier part went on to take away. */
   boolean mayBeSuperseded(Control.Seat seat, RosterStep step) {
     return wasGivenAndUndone(seat) && !isDecidedBefore(step.index(), seat.user());
+  }
+
+  /** Those whose lost admission was undone, or with {@code admin} their lost rights. */
+  List<UserId> superseded(boolean admin) {
+    return line()
+        .flatMap(Repeats::given)
+        .map(Control.Seat::user)
+        .distinct()
+        .filter(user -> wasGivenAndUndone(new Control.Seat(user, admin)))
+        .toList();
   }
 
   /** Whether every rename of the successor gives a lost title, and none the last of those. */
@@ -39,26 +58,74 @@ public record Repeats(OldChain chain) {
         .allMatch(title -> lost.contains(title) && !title.get().equals(chain.old().title()));
   }
 
-  /** Settling a return decides nothing, and the old chain may have undone a repeated removal. */
+  /** For this restore and the ones before it, as far back as the device holds every part. */
+  private Stream<Repeats> line() {
+    View old = chain.old();
+    Stream<Repeats> earlier =
+        OldChain.of(old, chain.store()).stream()
+            .filter(_ -> old.head().index() >= chain.lastAgreed() && old.roster().isVerified())
+            .flatMap(before -> new Repeats(before).line());
+    return Stream.concat(Stream.of(this), earlier);
+  }
+
+  /** The same, back to the newest of the earlier parts that decided anything about the user. */
+  private Stream<Repeats> bearingOn(UserId user) {
+    return line().takeWhile(each -> each.isFor(chain) || !each.isDecidedAnew(user));
+  }
+
+  private boolean isFor(OldChain other) {
+    return chain.old().id().equals(other.old().id());
+  }
+
+  private boolean isDecidedAnew(UserId user) {
+    return isDecidedBefore(Long.MAX_VALUE, user);
+  }
+
   private boolean isDecidedBefore(long index, UserId user) {
     return chain.successor().roster().steps().stream()
-        .filter(step -> step.index() < index && step.names(user))
-        .filter(step -> !((Control.Members) step.control()).settlesAReturn())
-        .anyMatch(step -> !(step.warrant().orElse(null) instanceof Warrant.LostRemoval));
+        .anyMatch(step -> step.index() < index && step.names(user) && decides(step, user));
+  }
+
+  /** Not if it settles a return, or only catches up with what the old chain may have undone. */
+  private boolean decides(RosterStep step, UserId user) {
+    return switch (step.warrant().orElse(null)) {
+      case Warrant.LostRemoval _ -> false;
+      case Warrant.Departures(List<Revocation> departures) ->
+          departures.stream()
+              .filter(departure -> departure.subject().equals(user))
+              .anyMatch(it -> !chain.old().access().revoked().contains(it.certificate()));
+      case null, default -> !((Control.Members) step.control()).settlesAReturn();
+    };
   }
 
   private boolean wasGivenAndUndone(Control.Seat seat) {
-    View old = chain.old();
-    UserId user = seat.user();
-    boolean isHeld = seat.admin() ? old.access().isAdmin(user) : old.access().isMember(user);
-    return (!isHeld || isUndoneAtWitness(seat))
-        && standingAfter(chain.lastAgreed(), old)
-            .filter(RosterStep::needsAdmin)
-            .flatMap(step -> Seats.addedBy(step.control()).stream())
-            .anyMatch(given -> given.user().equals(user) && (given.admin() || !seat.admin()));
+    return bearingOn(seat.user())
+        .filter(each -> each.gave(seat))
+        .findFirst()
+        .filter(each -> !each.leftStanding(seat) || isUndoneAtWitness(seat))
+        .isPresent();
+  }
+
+  private Stream<Control.Seat> given() {
+    return standingAfter(chain.lastAgreed(), chain.old())
+        .filter(RosterStep::needsAdmin)
+        .flatMap(step -> Seats.addedBy(step.control()).stream());
+  }
+
+  private boolean gave(Control.Seat seat) {
+    return given().anyMatch(it -> it.user().equals(seat.user()) && (it.admin() || !seat.admin()));
+  }
+
+  private boolean leftStanding(Control.Seat seat) {
+    Access access = chain.old().access();
+    return seat.admin() ? access.isAdmin(seat.user()) : access.isMember(seat.user());
   }
 
   private boolean isUndoneAtWitness(Control.Seat seat) {
+    return bearingOn(seat.user()).anyMatch(each -> each.witnessShowsLossOf(seat));
+  }
+
+  private boolean witnessShowsLossOf(Control.Seat seat) {
     WitnessedLosses witnessed = chain.witnessed();
     return witnessed.removalsAfter(chain.lastHeld()).stream()
             .anyMatch(lost -> lost.removed().contains(seat.user()))

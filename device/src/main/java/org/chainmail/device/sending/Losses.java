@@ -57,20 +57,32 @@ record Losses(Revocations revocations, AuthorityClock clock) {
       return hold;
     }
     List<Control.Seat> seats =
-        old.seats().stream()
-            .filter(
-                seat ->
-                    admin
-                        && (!access.isMember(seat.user())
-                            || access.isAdmin(seat.user()) != seat.admin()))
-            .filter(seat -> !new Repeats(old).isDecidedAnew(seat.user()))
-            .filter(
-                seat ->
-                    old.lastNaming(seat.user())
-                        .filter(step -> step.needsAdmin() && isFromPresentAdmin(step, state))
-                        .isPresent())
-            .toList();
+        admin
+            ? new Repeats(old)
+                .owed().stream()
+                .filter(lost -> mayRepeat(lost.seat(), lost.from(), state))
+                .map(Repeats.LostSeat::seat)
+                .toList()
+            : List.of();
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
+  }
+
+  private boolean mayRepeat(Control.Seat seat, OldChain from, ConversationState state) {
+    Access access = state.view().access();
+    boolean isLacking =
+        access.isMember(seat.user())
+            ? access.isAdmin(seat.user()) != seat.admin()
+            : !hasDepartedSince(seat, from);
+    return isLacking
+        && from.lastNaming(seat.user())
+            .filter(step -> step.needsAdmin() && isFromPresentAdmin(step, state))
+            .isPresent();
+  }
+
+  /** An addition settles every departure before it, so a repeat would keep a leaver for good. */
+  private boolean hasDepartedSince(Control.Seat seat, OldChain from) {
+    return revocations.ofNewcomers(List.of(seat), Access.NONE).stream()
+        .anyMatch(from.old().access()::awaitsDeparture);
   }
 
   /**

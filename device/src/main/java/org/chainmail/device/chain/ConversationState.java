@@ -237,11 +237,14 @@ public final class ConversationState {
   public boolean followsPendingSends() {
     return OldChain.of(view(), shared.store)
         .filter(
-            old ->
-                old.hasPendingSends()
-                    || (old.lacksAPart()
-                        && shared.store.withPendingSends().stream().anyMatch(this::mayComeBefore)))
+old -> old.hasPendingSends() || old.missingPart().filter(this::mayFollowPendingSends).isPresent())
         .isPresent();
+  }
+
+  /** No part goes on in its own shard. */
+  private boolean mayFollowPendingSends(ConversationId missing) {
+    return shared.store.withPendingSends().stream()
+        .anyMatch(other -> other.shard() != missing.shard() && mayComeBefore(other));
   }
 
   /** It must date from an earlier restore, so no two wait for each other. */

@@ -71,9 +71,11 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
         || of(old, store).filter(OldChain::hasPendingSends).isPresent();
   }
 
-  /** Whether the device has yet to fetch an earlier part, and so cannot tell what came before. */
-  boolean lacksAPart() {
-    return old.chain().isEmpty() || of(old, store).filter(OldChain::lacksAPart).isPresent();
+  /** The newest part that the device has yet to fetch. It cannot tell what came before that. */
+  Optional<ConversationId> missingPart() {
+    return old.chain().isEmpty()
+        ? Optional.of(old.id())
+        : of(old, store).flatMap(OldChain::missingPart);
   }
 
   /** Whether the ward goes on in another successor than this one. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -163,6 +165,52 @@ class AddedAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(wordsOn(doctor)).endsWith("give dose", "stop dose");
+  }
+
+  @Test
+  void noSendWaitsForOneInAnotherWardOfTheClosedShard() {
+    assertThatAnotherWardHoldsNothingUp(1);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the send in the healthy shard")
+  void norForOneInAnotherClosedShard() {
+    assertThatAnotherWardHoldsNothingUp(2);
+  }
+
+  private void assertThatAnotherWardHoldsNothingUp(int restores) {
+    SimulatedDevice agency = enrol("agency");
+    for (int number = 10; number < 30; number++) {
+      NewConversation plan = NewConversation.of("Ward " + number, List.of(agency.user()));
+      sister.run(it -> it.found(plan, it.newSendId(), SendWatcher.NONE));
+    }
+    settle();
+    ConversationId other =
+        agency.recorder().heardOf().stream()
+            .filter(it -> it.shard() == ward.shard())
+            .findFirst()
+            .orElseThrow();
+    switchOff(agency);
+    IntStream.range(0, restores).forEach(_ -> restoreAndGoOn());
+    add(agency);
+    ConversationId newest = newestOn(sister);
+    agency.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Question.conversationIn(Lie.parse(bytes))
+                    .or(() -> agency.askedAbout(Lie.parse(bytes).getRequest()))
+                    .filter(it -> !it.equals(newest))
+                    .isPresent()
+                ? List.of()
+                : List.of(bytes));
+    agency.start();
+    post(agency, other, Content.of("routine"), PATIENT);
+
+    post(agency, newest, Content.of("stop dose"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(agency.pendingIn(other)).hasSize(1);
+    assertThat(wordsOn(doctor)).as("the send in the healthy shard").endsWith("stop dose");
   }
 
   @Test

@@ -11,4 +11,6 @@
 **Test.** `AddedAfterRestoreTest.noSendOvertakesOneThatWaitsBehindAPartThatIsYetToBeFetched`. Both cases failed first.
 The first fix left out a part that itself followed a missing one, so that two could not wait for each other. `noSendOvertakesOnADeviceThatHasOnlyEveryOtherPart` failed for that, and the order of the restore notices now prevents it.
 
-**Cost.** Until the part is fetched, a send can wait for one in an unrelated ward.
+**A bug of the fix.** An independent check by a model, on real processes, stopped the closed shard. A newcomer's urgent send in a healthy shard then waited for hers in an unrelated ward. No part goes on in its own shard, so wards that share the missing part's are now left out. `noSendWaitsForOneInAnotherWardOfTheClosedShard` was seen to fail.
+
+**Cost.** Until the part is fetched, a send can wait for one in an unrelated ward of another closed shard (`norForOneInAnotherClosedShard`, expected to fail). Only the missing part's founding can show that the two are unrelated.

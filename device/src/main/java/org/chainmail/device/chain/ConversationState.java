@@ -237,7 +237,9 @@ public final class ConversationState {
   public boolean followsPendingSends() {
     return OldChain.of(view(), shared.store)
         .filter(
-old -> old.hasPendingSends() || old.missingPart().filter(this::mayFollowPendingSends).isPresent())
+            old ->
+                old.hasPendingSends()
+                    || old.missingPart().filter(this::mayFollowPendingSends).isPresent())
         .isPresent();
   }
 

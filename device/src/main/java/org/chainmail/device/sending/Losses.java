@@ -60,9 +60,9 @@ record Losses(Revocations revocations, AuthorityClock clock) {
         admin
             ? new Repeats(old)
                 .owed().stream()
-                .filter(lost -> mayRepeat(lost.seat(), lost.from(), state))
-                .map(Repeats.LostSeat::seat)
-                .toList()
+                    .filter(lost -> mayRepeat(lost.seat(), lost.from(), state))
+                    .map(Repeats.LostSeat::seat)
+                    .toList()
             : List.of();
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
   }

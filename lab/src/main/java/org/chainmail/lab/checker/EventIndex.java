@@ -188,6 +188,16 @@ public final class EventIndex {
     return Optional.ofNullable(firstLanding.get(send));
   }
 
+  /** For each conversation, an index that its chain cannot have reached by some time. */
+  Map<String, Long> firstIndexSentAfter(long at) {
+    Map<String, Long> first = new HashMap<>();
+    sends().stream()
+        .filter(sending -> sending.at() > at)
+        .flatMap(sending -> landing(sending.send()).stream())
+        .forEach(landing -> first.merge(landing.conversation(), landing.index(), Math::min));
+    return first;
+  }
+
   /** The sends that are on a device's disk, and that it has called neither saved nor refused. */
   public List<Sending> pending() {
     return all(Observation.Queued.class)

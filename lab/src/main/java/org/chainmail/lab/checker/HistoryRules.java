@@ -233,7 +233,7 @@ final class HistoryRules {
         .all(CutOff.class)
         .flatMap(
             cut -> {
-              Map<String, Long> firstNew = firstIndexSentAfter(ledger, cut.at());
+              Map<String, Long> firstNew = ledger.firstIndexSentAfter(cut.at());
               return ledger
                   .all(Receipted.class)
                   .filter(receipt -> receipt.at() < cut.until())
@@ -242,15 +242,6 @@ final class HistoryRules {
                   .limit(1)
                   .map(receipt -> receipt + " covers a send that began during " + cut);
             });
-  }
-
-  private static Map<String, Long> firstIndexSentAfter(EventIndex ledger, long at) {
-    Map<String, Long> first = new HashMap<>();
-    ledger.sends().stream()
-        .filter(sending -> sending.at() > at)
-        .flatMap(sending -> ledger.landing(sending.send()).stream())
-        .forEach(landing -> first.merge(landing.conversation(), landing.index(), Math::min));
-    return first;
   }
 
   private static DeviceView viewOf(Shown shown) {

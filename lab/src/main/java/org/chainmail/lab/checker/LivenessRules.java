@@ -158,7 +158,7 @@ final class LivenessRules {
               return chain.messagesSinceAdmission(ledger.userOf(view.device())).stream()
                   .filter(index -> index > beforeCrash)
                   .filter(index -> !heard.containsEntry(view, index))
-                  .filter(index -> !lostKeys(ledger, view.conversation()).test(index))
+                  .filter(index -> !lostKeys(ledger, view).test(index))
                   .limit(1)
                   .map(index -> "%s never told its listener of message %d".formatted(view, index));
             });
@@ -341,7 +341,7 @@ final class LivenessRules {
               lacking.removeAll(stored.getOrDefault(view, Set.of()));
               lacking.removeIf(ledger.chain(view.conversation())::isErased);
               if (!lacking.isEmpty()) {
-                lacking.removeIf(lostKeys(ledger, view.conversation())::test);
+                lacking.removeIf(lostKeys(ledger, view)::test);
               }
               return lacking.stream()
                   .limit(1)
@@ -349,8 +349,12 @@ final class LivenessRules {
             });
   }
 
-  /** A restore loses keys too, and only a member who has one can give it again. */
-  private static LongPredicate lostKeys(EventIndex ledger, String conversation) {
+  /**
+   * A restore loses keys too, and only a member who has one can give it again. The device must
+   * still show that there is a message which it cannot read.
+   */
+  private static LongPredicate lostKeys(EventIndex ledger, DeviceView view) {
+    String conversation = view.conversation();
     if (ledger.closedAt(conversation).isEmpty()) {
       return _ -> false;
     }
@@ -365,6 +369,12 @@ final class LivenessRules {
                     ledger.chain(conversation).isMember(ledger.userOf(it.device()), Long.MAX_VALUE))
             .map(Shown::index)
             .collect(toSet());
-    return index -> !readable.contains(index);
+    Set<Long> locked =
+        ledger
+            .all(Observation.Locked.class)
+            .filter(it -> view.equals(new DeviceView(it.device(), it.conversation())))
+            .map(Observation.Locked::index)
+            .collect(toSet());
+    return index -> locked.contains(index) && !readable.contains(index);
   }
 }

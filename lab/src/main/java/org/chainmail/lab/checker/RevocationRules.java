@@ -2,6 +2,7 @@ package org.chainmail.lab.checker;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,12 +42,19 @@ final class RevocationRules {
     return ledger
         .all(Observation.Revoked.class)
         .filter(revoked -> revoked.device().equals(device))
+        .filter(revoked -> !landedAfter(ledger, outlawed.send(), revoked.at() + DATING_MILLIS))
         .anyMatch(
             revoked ->
                 ledger
                     .all(Observation.NodeHeard.class)
                     .filter(it -> it.device().equals(device) && it.at() >= outlawed.at())
                     .anyMatch(it -> it.at() <= revoked.at() + DATING_MILLIS));
+  }
+
+  private static boolean landedAfter(EventIndex ledger, String send, long at) {
+    Map<String, Long> firstNew = ledger.firstIndexSentAfter(at);
+    return ledger.landing(send).stream()
+        .anyMatch(it -> it.index() >= firstNew.getOrDefault(it.conversation(), Long.MAX_VALUE));
   }
 
   /** A member's device that went back to before the send has forgotten the revocation. */

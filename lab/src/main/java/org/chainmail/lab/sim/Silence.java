@@ -2,7 +2,6 @@ package org.chainmail.lab.sim;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +40,14 @@ final class Silence {
     site.world().runFor(LISTENING);
     for (Map.Entry<SimulatedDevice, Integer> each : before.entrySet()) {
       SimulatedDevice device = each.getKey();
-      Set<ConversationId> lacked = lostKeysOf(List.of(device));
-      Set<ConversationId> wished = lostKeysOf(staff.unrevoked());
-      wished.removeIf(id -> device.view(id).isEmpty());
+      Set<ConversationId> lacked = lostKeysOf(device);
+      Set<String> wishers =
+          staff.unrevoked().stream()
+              .filter(it -> lostKeysOf(it).stream().anyMatch(id -> device.view(id).isPresent()))
+              .map(it -> it.user().name())
+              .collect(Collectors.toSet());
       for (Question question : device.questionsSince(each.getValue())) {
-        if (!seeksALostKey(question, lacked, wished)) {
+        if (!seeksALostKey(question, lacked, wishers)) {
           return Optional.of(
               new Observation.Trouble(
                   site.world().millis(), device.name(), "it never falls idle: " + question));
@@ -60,23 +62,22 @@ final class Silence {
    * holder of the key may yet return.
    *
    * @param lacked the conversations in which the asker lacks such a key
-   * @param wished those of the asker's in which any device does
+   * @param wishers the users whose devices lack one in any conversation of the asker's
    */
   static boolean seeksALostKey(
-      Question question, Set<ConversationId> lacked, Set<ConversationId> wished) {
+      Question question, Set<ConversationId> lacked, Set<String> wishers) {
     return switch (question.kind()) {
       case FETCH_KEYS, WANT_KEYS -> question.conversation().filter(lacked::contains).isPresent();
-      case LOOKUP -> !wished.isEmpty();
+      case LOOKUP -> !question.users().isEmpty() && wishers.containsAll(question.users());
       default -> false;
     };
   }
 
-  private Set<ConversationId> lostKeysOf(List<SimulatedDevice> devices) {
+  private Set<ConversationId> lostKeysOf(SimulatedDevice device) {
     List<Integer> closed = site.relay().shards(true);
-    return devices.stream()
-        .flatMap(device -> device.views().stream())
+    return device.views().stream()
         .filter(view -> !view.keyring().unopened().isEmpty() && closed.contains(view.id().shard()))
         .map(View::id)
-        .collect(Collectors.toCollection(HashSet::new));
+        .collect(Collectors.toSet());
   }
 }

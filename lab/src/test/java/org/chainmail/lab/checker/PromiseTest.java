@@ -213,6 +213,12 @@ class PromiseTest {
     assertBroken(Promise.CUT_OFF);
     events.add(new Observation.NodeHeard(8025, "n3", "bob-1"));
     assertBroken();
+
+    // So that it stands behind a message that was written after those eight seconds.
+    events.set(
+        events.indexOf(sending(20, "ann-1", "stop", 1, false)),
+        sending(8026, "ann-1", "stop", 1, false));
+    assertBroken(Promise.CUT_OFF);
   }
 
   @Test
@@ -665,6 +671,16 @@ class PromiseTest {
     assertBroken();
     events.add(new Read(51, "bob-1", WARD, 5, "h5"));
     assertBroken(Promise.SAVED_STAYS);
+  }
+
+  @Test
+  void aLostKeyExcusesOnlyAMessageThatIsShownAsWaitingForIt() {
+    events.add(new Observation.ShardRestored(45, WARD));
+    events.add(heldMessage(5));
+    events.add(new Observation.Locked(65, "ann-1", WARD, 5, "h5"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Locked(65, "bob-1", WARD, 5, "h5"));
+    assertBroken();
   }
 
   @Test

@@ -2,15 +2,17 @@ package org.chainmail.lab.sim.devices;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.relay.DeviceFrame;
 
-/** The kind of a request to the relay, and the conversation that it names. */
-public record Question(DeviceFrame.KindCase kind, Optional<ConversationId> conversation) {
+/** The kind of a request to the relay, the conversation that it names, and whom it looks up. */
+public record Question(
+    DeviceFrame.KindCase kind, Optional<ConversationId> conversation, List<String> users) {
   static Question in(DeviceFrame frame) {
-    return new Question(frame.getKindCase(), conversationIn(frame));
+    return new Question(frame.getKindCase(), conversationIn(frame), frame.getLookup().getUsersList());
   }
 
   /** For a frame in either direction. */

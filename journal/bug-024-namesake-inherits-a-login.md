@@ -13,4 +13,4 @@ name, but not changed.
 **Test.** `AuthorityCommandsTest.aListWithoutStaffNumbersIsRefusedUnlessTheRiskIsAccepted` and
 `WhoGetsInTest.namesWithOtherAccentsAreTwoPeopleButAccentsMayBeLeftOut`.
 
-**Cost.** Scripts that give a list without numbers must add the column or the flag. With the flag the risk remains.
+**Cost.** Scripts that give a list without numbers must add the column or the flag. With the flag the risk remains, as the check's script shows. It has no test, since such a list is the same, byte for byte, as one that invites the first person again.

@@ -11,3 +11,6 @@
 **Test.** `WitnessedChangesTest.aRemovalIsInForceAtOnceAndDoneOnceAWitnessHasIt` and `aRemovalThatWasCalledDoneOutlastsAPowerCutEverywhere`.
 
 **Cost.** Each takes a round trip to the witness, and is not reported while that is down. Messages do not wait for it. One that was never reported can still be undone, if nothing that holds it is online.
+
+**Left.** `soDoesOneThatWasInForceButNeverReachedAWitness` shows that, and is expected to fail. So does the check's own script, on real processes, if the admin goes offline after status 4.
+Nothing that the next sender can reach has heard of the removal, so the only remedy is to wait after every restore for every admin's device, which may never return.

@@ -11,5 +11,6 @@
 One colleague's message is not enough. She may be the one whose removal was lost, with a modified device. That case still waits, and has no fix while she alone is online: nothing else that the device can reach tells the two apart.
 
 **Test.** The last four tests of `SendingAfterRestoreTest`. The one with a single writer, `norDoesOneInWhichOnlyOneColleagueHasWritten`, is expected to fail.
+The guard `aNewDeviceDoesNotGoByOneColleagueWhoMayHaveBeenRemoved` switches the other members off, so that a device which asked them could pass both. A second reader saw it fail when one writer was made to suffice.
 
 **Cost.** While the witness is down, two people whose removals were both lost, and who both have modified devices, could have a new device write for them.

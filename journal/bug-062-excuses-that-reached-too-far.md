@@ -33,7 +33,16 @@ Of 600 seeds, 21 then failed, all for [one bug](bug-new-honest-node-blamed-for-e
 
 The simulation was itself wrong in seed 435. It reads the relay again while devices go on writing, but counted a founding as no entry, so one that landed after the last reading passed for a loss.
 
-**Left.** `Secrets` still excuses what a former member or admin can do on a branch from before her removal, where the relay and the witness both lie and no device can know better.
+**A third reading** narrowed two more. Each has a doctored case.
+
+| Excuse | Was for | Is now for |
+|---|---|---|
+| A message whose key a restore lost | Any message in a closed part that no member could read | One that the device also shows as waiting for its key |
+| Lookups by a device that should be idle | Any, if a colleague lacked a lost key | Those that name only such colleagues |
+
+**Left.** `RESTORED` is excused anywhere in a ward that was continued twice. A message past the end of a closed chain may be marked as crossed for no reason that the record shows.
+
+`Secrets` still excuses what a former member or admin can do on a branch from before her removal, where the relay and the witness both lie and no device can know better.
 Judging the thief's accomplice apart from her was tried and taken back. It failed 1 and then 3 of 40 seeds, in all of which she, as an admin, had seated the accomplice on some branch. Branches from one root share its key, so what the accomplice reads cannot be laid to one of them.
 
 **Cost.** None to the product.

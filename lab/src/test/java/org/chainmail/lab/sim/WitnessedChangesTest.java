@@ -8,6 +8,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -65,6 +66,25 @@ class WitnessedChangesTest extends DisasterWard {
 
     assertThat(wordsOn(sister)).containsExactly("not for the nurse");
     assertThat(summaryOn(sister, newestOn(sister)).members()).doesNotContainKey(nurse.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the removed member reads")
+  void soDoesOneThatWasInForceButNeverReachedAWitness() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    outcomeOf(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    assertThat(summaryOn(doctor, ward).members()).doesNotContainKey(nurse.user());
+    doctor.machine().kill();
+    site.witnesses().forEach(SimulatedWitness::start);
+    restore(backup);
+    wake(sister, nurse);
+
+    post(sister, Content.of("not for the nurse"));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(wordsOn(nurse)).as("what the removed member reads").isEmpty();
   }
 
   @Test

@@ -128,7 +128,6 @@ final class Segments {
     String ready = prefix + from + "-" + before + READY;
     try {
       folder.rename(prefix + DRAFT, ready);
-      folder.syncNames();
       swapIn(ready);
     } catch (RuntimeException e) {
       close(); // Files may be missing until the next start, and no snapshot must be made of that.
@@ -138,6 +137,7 @@ final class Segments {
 
   private void swapIn(String ready) {
     long from = numberIn(ready, 0);
+    folder.syncNames(); // At a start too, since a killed process may not have synced that name.
     delete(from, numberIn(ready, 1));
     folder.syncNames();
     folder.rename(ready, nameOf(from));

@@ -3,6 +3,7 @@ package org.chainmail.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -105,6 +106,33 @@ class RecordLogTest {
       assertThat(Thread.interrupted()).isTrue();
       assertThat(log.read(0)).isEqualTo(read).isEqualTo(record(7));
     }
+  }
+
+  /** Or a loss of power could keep the deletion, and lose the name of what replaces the file. */
+  @Test
+  void aRewriteThatAKillInterruptedIsMadeDurableBeforeAnythingIsDeleted() throws IOException {
+    long end;
+    try (RecordLog log = open(0)) {
+      log.append(record(7));
+      end = seal(log);
+    }
+    Files.copy(
+        folder.resolve("log-000000000000000.segment"), folder.resolve("log-0-" + end + ".ready"));
+    Folder disk = new DiskFolder(folder);
+    List<String> calls = new ArrayList<>();
+    Folder watched =
+        Reflection.newProxy(
+            Folder.class,
+            (_, method, arguments) -> {
+              calls.add(method.getName());
+              return method.invoke(disk, arguments);
+            });
+
+    try (RecordLog log = new RecordLog(watched, "log", end)) {
+      assertThat(log.read(0)).isEqualTo(record(7));
+    }
+
+    assertThat(calls.subList(0, calls.indexOf("delete"))).contains("syncNames");
   }
 
   private RecordLog open(long end) {

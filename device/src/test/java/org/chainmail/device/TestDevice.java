@@ -26,6 +26,7 @@ import org.chainmail.wire.relay.RelayFrame;
 /** A real core on a {@link TestHost}, and what its user has been told. */
 final class TestDevice implements DeviceListener {
   final List<String> texts = new ArrayList<>();
+  final Map<String, Long> dates = new LinkedHashMap<>();
   final List<String> unlocked = new ArrayList<>();
   final List<Alarm> alarms = new ArrayList<>();
   final Map<SendId, Outcome> outcomes = new LinkedHashMap<>();
@@ -109,6 +110,7 @@ final class TestDevice implements DeviceListener {
   @Override
   public void onMessage(Message message) {
     texts.add(message.text().orElse(message.legibility().name()));
+    dates.put(texts.getLast(), message.writtenAtMillis());
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityConnection;
 import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
 import org.chainmail.wire.authority.AuthorityRequest;
 
 /**
@@ -28,11 +29,22 @@ public final class AuthorityClock implements Revocations.Clock {
 
   private static final long ASK_AGAIN_MILLIS = 5000;
 
+  /** Chat must go on without the authority. */
+  private static final long FIRST_ANSWER_MILLIS = 2000;
+
+  /**
+   * How the device's clock stood at some moment.
+   *
+   * @param errorMillis empty if the device could not tell
+   */
+  public record Reading(long settingMillis, OptionalLong errorMillis) {}
+
   private final DeviceStore store;
   private final Supplier<AuthorityConnection> authority;
   private final Steps steps;
 
   private final Runnable onCorrected;
+  private final Task patience;
 
   /** How far the device's clock is behind the authority's. */
   private long lagMillis;
@@ -48,6 +60,10 @@ public final class AuthorityClock implements Revocations.Clock {
   /** What the floor would be if every signed head were believed. */
   private long claimedFloorMillis = floorMillis;
 
+  /** Whether a head or the authority has told the error since the clock last jumped. */
+  private boolean checked;
+
+  private boolean hasWaited;
   private boolean answered;
   private boolean asking;
   private long askAtMillis;
@@ -61,6 +77,7 @@ public final class AuthorityClock implements Revocations.Clock {
     this.store = store;
     this.authority = authority;
     this.onCorrected = onCorrected;
+    patience = steps.task(this::endWait);
   }
 
   public void load() {
@@ -85,8 +102,11 @@ public final class AuthorityClock implements Revocations.Clock {
     long setting = steps.wallMillis() - steps.nowMillis();
     long jump = setting - settingMillis.orElse(setting);
     settingMillis = OptionalLong.of(setting);
-    if (Math.abs(jump) > NEGLIGIBLE_MILLIS && Math.abs(jump - lagMillis) <= NEGLIGIBLE_MILLIS) {
-      setLag(0);
+    if (Math.abs(jump) > NEGLIGIBLE_MILLIS) {
+      checked = false;
+      if (Math.abs(jump - lagMillis) <= NEGLIGIBLE_MILLIS) {
+        setLag(0);
+      }
     }
   }
 
@@ -98,6 +118,37 @@ public final class AuthorityClock implements Revocations.Clock {
     return Math.abs(error) > NEGLIGIBLE_MILLIS
         ? new DeviceTime(wallMillis - error, error)
         : new DeviceTime(wallMillis, 0);
+  }
+
+  public Reading read() {
+    long error = now().errorMillis();
+    return new Reading(
+        settingMillis.orElseThrow(), checked ? OptionalLong.of(error) : OptionalLong.empty());
+  }
+
+  /** What has been learnt since counts, unless the clock has jumped and its error was known. */
+  public long errorAt(Reading then) {
+    long error = now().errorMillis();
+    return Math.abs(settingMillis.orElseThrow() - then.settingMillis) > NEGLIGIBLE_MILLIS
+        ? then.errorMillis.orElse(error)
+        : error;
+  }
+
+  /**
+   * Whether a message should wait for its date, since the clock disagrees with the newest head. A
+   * command would otherwise end before it learnt the time. Only the first answer is awaited.
+   */
+  boolean awaitsFirstAnswer(long signedAtMillis) {
+    if (!hasWaited && Math.abs(now().hospitalMillis() - signedAtMillis) > SUSPICIOUS_AGE_MILLIS) {
+      doubt();
+    }
+    return asking && !hasWaited;
+  }
+
+  private void endWait() {
+    hasWaited = true;
+    patience.cancel();
+    onCorrected.run();
   }
 
   /** Whether the authority is being asked, so that the time may be about to change. */
@@ -114,6 +165,8 @@ public final class AuthorityClock implements Revocations.Clock {
     }
     if (early || nowMillis() - atMillis > SUSPICIOUS_AGE_MILLIS) {
       doubt();
+    } else {
+      checked = true;
     }
   }
 
@@ -126,6 +179,9 @@ public final class AuthorityClock implements Revocations.Clock {
   public void doubt() {
     if (!asking && steps.nowMillis() >= askAtMillis) {
       asking = true;
+      if (!hasWaited) {
+        patience.in(FIRST_ANSWER_MILLIS);
+      }
       long askedAtMillis = steps.nowMillis();
       authority
           .get()
@@ -136,6 +192,8 @@ public final class AuthorityClock implements Revocations.Clock {
   }
 
   private void onAnswer(long time, long askedAtMillis) {
+    followSettings();
+    checked = true;
     floorMillis = time - askedAtMillis; // So that holding the answer up gains nobody any time.
     claimedFloorMillis = floorMillis;
     answered = true;
@@ -152,7 +210,7 @@ public final class AuthorityClock implements Revocations.Clock {
   private void onAsked() {
     asking = false;
     askAtMillis = steps.nowMillis() + steps.jittered(ASK_AGAIN_MILLIS);
-    onCorrected.run();
+    endWait();
   }
 
   /** Only slowness is stored: a stale record of it errs on the safe side, and is then corrected. */

@@ -93,7 +93,7 @@ public final class RevocationWatch {
     }
   }
 
-  /** If not, a newer list is sought, and {@link Events#onUsable} follows. */
+  /** If not, a newer list or the time is sought, and sends are woken when it comes. */
   public boolean allowsSealing() {
     if (list.isExpired(time.nowMillis())) {
       source.askIfDue();
@@ -102,7 +102,7 @@ public final class RevocationWatch {
       sendsWait = true;
       review();
     }
-    return maySeal();
+    return maySeal() && !time.awaitsFirstAnswer(list.wholeAtMillis().orElse(0));
   }
 
   private boolean maySeal() {

@@ -113,7 +113,7 @@ public final class Outbox {
     store = state.store();
     window = services.window();
     task = state.task(this::flush);
-    outcomes = new SendOutcomes(state, task, events, services.onPosted());
+    outcomes = new SendOutcomes(state, task, events, services);
   }
 
   private Sealer sealer() {

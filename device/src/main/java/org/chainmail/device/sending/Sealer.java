@@ -175,7 +175,7 @@ final class Sealer {
       Letter letter =
           new Letter(
               send.id(),
-              send.writtenAtMillis() - services.clock().now().errorMillis(),
+              outcomes.dateOf(send),
               post.seen(),
               post.skipped(),
               post.missedBeforeRestore(),

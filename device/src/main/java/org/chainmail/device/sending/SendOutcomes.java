@@ -29,6 +29,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Task;
@@ -53,18 +54,21 @@ final class SendOutcomes {
 
   /**
    * @param original whether this process queued the send, and so knows all that has happened to it
+   * @param clock as it stood when the ticket was made
    */
-  private record Ticket(SendWatcher watcher, boolean original) {}
+  private record Ticket(SendWatcher watcher, boolean original, AuthorityClock.Reading clock) {}
 
   private final ConversationState state;
   private final Task task;
   private final Outbox.Events events;
   private final DeviceStore store;
   private final Wakes.Duties duties;
+  private final AuthorityClock clock;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
-  SendOutcomes(ConversationState state, Task task, Outbox.Events events, Wakes.Duties duties) {
-    this.duties = duties;
+  SendOutcomes(ConversationState state, Task task, Outbox.Events events, SendingServices services) {
+    duties = services.onPosted();
+    clock = services.clock();
     this.state = state;
     this.task = task;
     this.events = events;
@@ -91,6 +95,14 @@ final class SendOutcomes {
     return !tickets.containsKey(send.id()) || !tickets.get(send.id()).getFirst().original;
   }
 
+  /** When it was written, by the authority's clock. */
+  long dateOf(Outgoing send) {
+    return send.writtenAtMillis()
+        - (isInherited(send)
+            ? clock.now().errorMillis()
+            : clock.errorAt(tickets.get(send.id()).getFirst().clock));
+  }
+
   void countSignature(SendId send) {
     tickets.get(send).forEach(ticket -> ticket.watcher.onSigned());
   }
@@ -103,7 +115,7 @@ final class SendOutcomes {
       return;
     }
     state.steps().afterCommit(() -> watcher.onQueued(state.id()));
-    tickets.put(id, new Ticket(watcher, send == null));
+    tickets.put(id, new Ticket(watcher, send == null, clock.read()));
     if (send != null) {
       report(send);
       return;

@@ -38,7 +38,9 @@ The simulation was itself wrong in seed 435. It reads the relay again while devi
 | Excuse | Was for | Is now for |
 |---|---|---|
 | A message whose key a restore lost | Any message in a closed part that no member could read | One that the device also shows as waiting for its key |
-| Lookups by a device that should be idle | Any, if a colleague lacked a lost key | Those that name only such colleagues |
+| Lookups by a device that should be idle | Any, if a colleague lacked a lost key | Those that name nobody but such colleagues |
+
+At first a lookup had to name someone. Three seeds then failed, since a colleague who is asked for a key looks up only the revocations.
 
 **Left.** `RESTORED` is excused anywhere in a ward that was continued twice. A message past the end of a closed chain may be marked as crossed for no reason that the record shows.
 

@@ -58,8 +58,8 @@ final class Silence {
   }
 
   /**
-   * A device goes on asking for a key that a restore took, and its colleagues look it up, since a
-   * holder of the key may yet return.
+   * A device goes on asking for a key that a restore took, and its colleagues look up its user or
+   * the revocations, since a holder of the key may yet return.
    *
    * @param lacked the conversations in which the asker lacks such a key
    * @param wishers the users whose devices lack one in any conversation of the asker's
@@ -68,7 +68,7 @@ final class Silence {
       Question question, Set<ConversationId> lacked, Set<String> wishers) {
     return switch (question.kind()) {
       case FETCH_KEYS, WANT_KEYS -> question.conversation().filter(lacked::contains).isPresent();
-      case LOOKUP -> !question.users().isEmpty() && wishers.containsAll(question.users());
+      case LOOKUP -> !wishers.isEmpty() && wishers.containsAll(question.users());
       default -> false;
     };
   }

@@ -29,7 +29,7 @@ class SilenceTest {
     assertThat(Silence.seeksALostKey(lookUp("ann"), Set.of(), WISHERS)).isTrue();
     assertThat(Silence.seeksALostKey(lookUp("ann"), Set.of(), Set.of())).isFalse();
     assertThat(Silence.seeksALostKey(lookUp("ann", "bob"), LOST, WISHERS)).isFalse();
-    assertThat(Silence.seeksALostKey(lookUp(), LOST, WISHERS)).isFalse();
+    assertThat(Silence.seeksALostKey(lookUp(), Set.of(), Set.of())).isFalse();
   }
 
   private static Question lookUp(String... users) {

@@ -38,9 +38,10 @@ The simulation was itself wrong in seed 435. It reads the relay again while devi
 | Excuse | Was for | Is now for |
 |---|---|---|
 | A message whose key a restore lost | Any message in a closed part that no member could read | One that the device also shows as waiting for its key |
-| Lookups by a device that should be idle | Any, if a colleague lacked a lost key | Those that name nobody but such colleagues |
+| Lookups by a device that should be idle | Any, if a colleague lacked a lost key | Those that name nobody but such colleagues, or the role of that conversation |
 
 At first a lookup had to name someone. Three seeds then failed, since a colleague who is asked for a key looks up only the revocations.
+In seed 8004226 a device that lacked a lost key of a role's conversation looked that role up every 4.5 s, and asked the witness about it every 1.5 s, without end. Both only cost traffic, and were left. The checker does not count questions to the witness.
 
 **Left.** `RESTORED` is excused anywhere in a ward that was continued twice. A message past the end of a closed chain may be marked as crossed for no reason that the record shows.
 

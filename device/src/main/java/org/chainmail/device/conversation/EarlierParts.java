@@ -66,7 +66,7 @@ final class EarlierParts {
   /** False while there is nothing to do. */
   boolean advance() {
     shareKeys();
-    Optional.ofNullable(before(state.view())).ifPresent(old -> Titles.takeOver(state, old));
+    takeOverTitle(state.view());
     // The keys come first, so that the old messages do not show as locked.
     if (!underWay
         && isDue()
@@ -91,6 +91,18 @@ final class EarlierParts {
         own.onNewKey();
       }
       later.add(old);
+    }
+  }
+
+  /** Through the parts in between, which nothing wakes when an older one gets its key. */
+  private void takeOverTitle(View part) {
+    View old = part.awaitsEarlierTitle() ? before(part) : null;
+    if (old != null) {
+      takeOverTitle(old);
+      View titled = all.view(old.id());
+      if (!titled.title().isEmpty()) {
+        Titles.takeOver(all.get(part.id()).state, titled);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +42,7 @@ final class Silence {
     for (Map.Entry<SimulatedDevice, Integer> each : before.entrySet()) {
       SimulatedDevice device = each.getKey();
       Set<ConversationId> lacked = lostKeysOf(device);
-      Set<String> wishers =
-          staff.unrevoked().stream()
-              .filter(it -> lostKeysOf(it).stream().anyMatch(id -> device.view(id).isPresent()))
-              .map(it -> it.user().name())
-              .collect(Collectors.toSet());
+      Set<String> wishers = wishersKnownTo(device);
       for (Question question : device.questionsSince(each.getValue())) {
         if (!seeksALostKey(question, lacked, wishers)) {
           return Optional.of(
@@ -62,7 +59,7 @@ final class Silence {
    * the revocations, since a holder of the key may yet return.
    *
    * @param lacked the conversations in which the asker lacks such a key
-   * @param wishers the users whose devices lack one in any conversation of the asker's
+   * @param wishers the users whose devices lack one in a conversation of the asker's, and its role
    */
   static boolean seeksALostKey(
       Question question, Set<ConversationId> lacked, Set<String> wishers) {
@@ -71,6 +68,19 @@ final class Silence {
       case LOOKUP -> !wishers.isEmpty() && wishers.containsAll(question.users());
       default -> false;
     };
+  }
+
+  private Set<String> wishersKnownTo(SimulatedDevice asker) {
+    Set<String> wishers = new HashSet<>();
+    for (SimulatedDevice device : staff.unrevoked()) {
+      for (ConversationId id : lostKeysOf(device)) {
+        asker.view(id).ifPresent(view -> {
+          wishers.add(device.user().name());
+          view.access().role().ifPresent(role -> wishers.add(role.name()));
+        });
+      }
+    }
+    return wishers;
   }
 
   private Set<ConversationId> lostKeysOf(SimulatedDevice device) {

@@ -99,8 +99,8 @@ final class EarlierParts {
     View old = part.awaitsEarlierTitle() ? before(part) : null;
     if (old != null) {
       takeOverTitle(old);
-      View titled = all.view(old.id());
-      if (!titled.title().isEmpty()) {
+      View titled = before(part); // As it now stands.
+      if (titled != null && !titled.title().isEmpty()) {
         Titles.takeOver(all.get(part.id()).state, titled);
       }
     }

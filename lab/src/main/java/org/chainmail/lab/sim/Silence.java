@@ -61,8 +61,7 @@ final class Silence {
    * @param lacked the conversations in which the asker lacks such a key
    * @param wishers the users whose devices lack one in a conversation of the asker's, and its role
    */
-  static boolean seeksALostKey(
-      Question question, Set<ConversationId> lacked, Set<String> wishers) {
+  static boolean seeksALostKey(Question question, Set<ConversationId> lacked, Set<String> wishers) {
     return switch (question.kind()) {
       case FETCH_KEYS, WANT_KEYS -> question.conversation().filter(lacked::contains).isPresent();
       case LOOKUP -> !wishers.isEmpty() && wishers.containsAll(question.users());
@@ -74,10 +73,13 @@ final class Silence {
     Set<String> wishers = new HashSet<>();
     for (SimulatedDevice device : staff.unrevoked()) {
       for (ConversationId id : lostKeysOf(device)) {
-        asker.view(id).ifPresent(view -> {
-          wishers.add(device.user().name());
-          view.access().role().ifPresent(role -> wishers.add(role.name()));
-        });
+        asker
+            .view(id)
+            .ifPresent(
+                view -> {
+                  wishers.add(device.user().name());
+                  view.access().role().ifPresent(role -> wishers.add(role.name()));
+                });
       }
     }
     return wishers;

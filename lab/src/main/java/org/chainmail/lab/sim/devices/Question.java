@@ -12,7 +12,8 @@ import org.chainmail.wire.relay.DeviceFrame;
 public record Question(
     DeviceFrame.KindCase kind, Optional<ConversationId> conversation, List<String> users) {
   static Question in(DeviceFrame frame) {
-    return new Question(frame.getKindCase(), conversationIn(frame), frame.getLookup().getUsersList());
+    return new Question(
+        frame.getKindCase(), conversationIn(frame), frame.getLookup().getUsersList());
   }
 
   /** For a frame in either direction. */

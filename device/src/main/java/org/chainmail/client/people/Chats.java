@@ -3,6 +3,7 @@ package org.chainmail.client.people;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.UserId;
@@ -25,10 +26,11 @@ public final class Chats {
                 .thenComparing(chat -> chat.id().toString()));
   }
 
-  /** Whether messages can still be written there. */
+  /** Whether messages can still be written there. Those that wait for the operator are kept. */
   public static boolean isOpen(Summary summary) {
+    Set<Status.Wait> waits = summary.status().waitingFor();
     return summary.successor().isEmpty()
         && summary.status().state() != Status.State.FORKED
-        && !summary.status().waitingFor().contains(Status.Wait.SUCCESSOR);
+        && (!waits.contains(Status.Wait.SUCCESSOR) || waits.contains(Status.Wait.OPERATOR));
   }
 }

@@ -8,9 +8,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.Labels;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.SoleConversations;
@@ -87,10 +90,29 @@ public record OnCallRoles(
   /** The newest part of that conversation, if the device holds one. */
   public Optional<ConversationId> ownWith(UserId role) {
     return conversations.search().labelled(Labels.with(role)).stream()
-        .filter(it -> !it.status().isStopped() && isOwn(conversations.get(it.id()).state, role))
+        .filter(it -> goesOn(it) && isOwn(conversations.get(it.id()).state, role))
         .map(Summary::id)
-        .min(Comparator.comparing(ConversationId::toString))
-        .map(id -> successors.line(id).getLast());
+        .sorted(Comparator.comparing(ConversationId::toString))
+        .map(id -> successors.line(id).getLast())
+        .filter(newest -> !isForked(newest))
+        .findFirst();
+  }
+
+  private boolean isForked(ConversationId id) {
+    View view = conversations.view(id);
+    return view != null && view.standing().isForked();
+  }
+
+  /** One that a restore has closed goes on by itself, whatever it lacks. */
+  private boolean goesOn(Summary thread) {
+    if (!thread.status().isStopped()) {
+      return true;
+    }
+    Set<Status.Wait> waits = thread.status().waitingFor();
+    ConversationState state = conversations.get(thread.id()).state;
+    return (waits.contains(Status.Wait.OPERATOR)
+            || (thread.restore().isPresent() && !waits.contains(Status.Wait.SUCCESSOR)))
+        && Continuations.of(state.view(), state.store()).isEmpty();
   }
 
   /** Anyone can put anyone into a conversation with a role, and then read along. */

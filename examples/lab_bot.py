@@ -33,6 +33,8 @@ POLL_SECONDS = 0.5
 STILL_SECONDS = 2
 # A sample whose last lines have gone may be half rewritten. After this long the ward is told of the doubt.
 REWRITE_SECONDS = 30
+# A result whose fate is unknown may yet be handed back. After this long it is posted anew.
+RETRY_SECONDS = 30
 # Marks a Doubt in the journal.
 DOUBT = "doubt"
 
@@ -208,6 +210,7 @@ class Posts:
         self.history: defaultdict[str, list[Result]] = defaultdict(list)
         self.waiting: defaultdict[str, deque[Post]] = defaultdict(deque)
         self.unsettled: dict[str, Post] = {}
+        self.resting: dict[str, tuple[Post, float]] = {}
         outcomes = [(ref, saved) for ref, saved in map(json.loads, self.outcomes.earlier)]
         self.failures = Counter(ref for ref, saved in outcomes if not saved)
         # One whose fate was unknown may have been handed back since, so its last id is asked about first.
@@ -272,6 +275,7 @@ class Posts:
         if new:
             self.taken.add([*result, DOUBT if isinstance(result, Doubt) else True] for result in new)
         for result in new:
+            self.resting.pop(result.accession, None)
             self.waiting[result.accession].append(self.take(result))
             self.send_next(result.accession)
 
@@ -282,15 +286,27 @@ class Posts:
             cause = json.dumps([ref, *result]) + "+" * (self.failures[ref] - (ref in self.doubted))
             self.pipe.send(cause, ref, result.text, urgent=result.critical, feed=True)
 
-    def on_settled(self, ref: str, saved: bool) -> None:
-        """One that failed is posted at the next start, unless it has been amended by then."""
-        accession = self.unsettled.pop(ref).result.accession
+    def on_settled(self, ref: str, event: Event) -> None:
+        """One that failed is posted again, at the next start if not sooner, unless it has been amended by then."""
+        post, saved = self.unsettled.pop(ref), event.get("outcome") == "saved"
+        accession = post.result.accession
         doubted = ref in self.doubted
         self.doubted.discard(ref)
         if saved or not doubted or len(self.waiting[accession]) > 1:
             self.outcomes.add([[ref, saved]])
             self.waiting[accession].popleft()
+            if is_worth_repeating(event) and not self.waiting[accession]:
+                self.resting[accession] = post, time.monotonic()
         self.send_next(accession)
+
+    def repeat_what_failed(self) -> None:
+        for accession, (post, since) in list(self.resting.items()):
+            if time.monotonic() - since >= RETRY_SECONDS:
+                del self.resting[accession]
+                self.failures[post.ref] += 1
+                self.doubted.add(post.ref)
+                self.waiting[accession].append(post)
+                self.send_next(accession)
 
     def known(self, accession: str) -> list[Result]:
         return [result for result in self.history.get(accession, []) if result.text and not isinstance(result, Doubt)]
@@ -338,6 +354,10 @@ class Rewrites:
         if self.stalled or self.file.has_changed():
             return []
         return [self.held.pop(sample)[0][-1] for sample in due]
+
+
+def is_worth_repeating(outcome: Event) -> bool:
+    return bool(outcome.get("fate_unknown")) or outcome.get("reason") in ("expired", "earlier_send_voided")
 
 
 def quoted(result: Result) -> str:
@@ -399,7 +419,7 @@ class Answers:
 
     def on_settled(self, ref: str, event: Event) -> None:
         message, failures = self.asked.pop(ref)
-        if event.get("fate_unknown") or event.get("reason") in ("expired", "earlier_send_voided"):
+        if is_worth_repeating(event):
             self.give(message, failures + 1)
 
 
@@ -416,6 +436,7 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
         if (listed := results.read_if_changed(posts.known)) is not None:
             posts.post_what_is_new(rewrites.pass_on(listed, results.still_seconds))
         posts.post_doubts(rewrites.overdue())
+        posts.repeat_what_failed()
         try:
             event = pipe.events.get(timeout=POLL_SECONDS)
         except queue.Empty:
@@ -423,7 +444,7 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
         ref, saved = event.get("ref") or "", event.get("outcome") == "saved"
         # One that is still pending as the pipe ends is repeated under its id at the next start.
         if ref in posts.unsettled and (event.get("outcome") != "pending" or event.get("fate_unknown")):
-            posts.on_settled(ref, saved)
+            posts.on_settled(ref, event)
         elif ref in answers.asked:
             answers.on_settled(ref, event)
         if event["event"] == "end":

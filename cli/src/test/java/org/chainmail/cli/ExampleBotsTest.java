@@ -60,6 +60,27 @@ class ExampleBotsTest {
   }
 
   @Test
+  void aResultOfUnknownFateIsAskedAboutAndPostedAnewWithoutARestart() throws IOException {
+    Files.writeString(folder.resolve("results"), HIGH);
+    start(
+        "-c",
+        "import lab_bot as it; it.RETRY_SECONDS = 0; it.main('ward', 'results', 'position', './launcher')");
+    JsonNode first = next("send");
+    answer(first, UNKNOWN);
+
+    assertThat(next("send").get("id")).isEqualTo(first.get("id"));
+    answer(first, UNKNOWN);
+    JsonNode anew = next("send");
+    assertThat(anew.get("id")).isNotEqualTo(first.get("id"));
+
+    bot.kill();
+    startLabBot();
+    JsonNode asked = next("send");
+    answer(asked, UNKNOWN);
+    assertThat(next("send").get("id")).isEqualTo(anew.get("id"));
+  }
+
+  @Test
   void aWriterThatStallsUnseenBeforeAnAmendmentDoesNotBringBackTheResult() throws IOException {
     postAResultAndItsAmendment();
 

@@ -29,6 +29,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.content.Sight;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -206,7 +207,21 @@ final class PipeCommand extends DeviceAction {
     if (earlier != null) {
       awaitInForce(earlier);
     }
+    if (!Waiting.until(patience, () -> !hasPendingChange(device, newest))) {
+      throw stillPending();
+    }
     return newest;
+  }
+
+  /** An earlier run may have left one. */
+  private static boolean hasPendingChange(Device device, Conversation conversation) {
+    return conversation.unsentChanges().join().stream()
+        .anyMatch(
+            change -> device.outcome(change.id()).join().equals(Optional.of(Outcome.PENDING)));
+  }
+
+  private CommandFailure stillPending() {
+    return new CommandFailure(noAnswer() + " An earlier change is still pending.");
   }
 
   /** It may then wait for the witness before it settles, which must hold up no other request. */
@@ -214,7 +229,7 @@ final class PipeCommand extends DeviceAction {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     while (!finishes(change.settled(), TROUBLE_INTERVAL) && !isSaved(change)) {
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw new CommandFailure(noAnswer() + " An earlier change of members is still pending.");
+        throw stillPending();
       }
     }
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -59,6 +60,19 @@ class OutboxIT {
     assertThat(ward.as("alice", "outbox", chat, "--cancel").exitsWith(Exit.REFUSED).out())
         .contains("refused, because", "[change] add carol");
     assertThat(ward.as("alice", "status", chat).succeeds().out()).doesNotContain("carol");
+  }
+
+  @Test
+  void aPipesStatusWaitsForChangesThatAnEarlierRunLeft() {
+    String chat = ward.create("alice", "Left over", "bob");
+    queueOffline("alice", chat, it -> it.remove(new UserId("bob")));
+    queueOffline("alice", chat, it -> it.add(new UserId("carol")));
+
+    String status = "{\"op\":\"status\",\"conversation\":\"%s\"}".formatted(chat);
+    assertThat(ward.as("alice", "pipe").input(List.of(status)).succeeds().lines())
+        .filteredOn(line -> line.get("event").asText().equals("status"))
+        .extracting(line -> line.get("members").toString())
+        .containsExactly("[\"alice\",\"carol\"]");
   }
 
   @Test

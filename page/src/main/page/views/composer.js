@@ -12,6 +12,11 @@ import { icon, iconButton, inputOf, submitting } from "../parts.js";
 import { quoted } from "./quotation.js";
 import { directed } from "./text.js";
 
+const BOUNCE_MS = 500;
+/** When Enter last sent a correction, if the box has not been touched since. */
+let uncoveredAt = -Infinity;
+const onTouched = () => (uncoveredAt = -Infinity);
+
 /** @param {OpenConversation} open */
 export function composer(open) {
   const { draft } = open.composer;
@@ -23,8 +28,10 @@ export function composer(open) {
     if (event.key === "Escape") open.composer.stopCiting();
     if (event.key !== "Enter" || event.shiftKey || onTouchScreen()) return;
     event.preventDefault();
-    // Sending a correction uncovers the draft beneath it, which a key held down must not send too.
-    if (!event.repeat) open.send();
+    // Sending a correction uncovers the draft beneath it, which a key that is held or bounces must not send.
+    if (event.repeat || event.timeStamp - uncoveredAt < BOUNCE_MS) return;
+    if (writing.cites?.kind === "correction") uncoveredAt = event.timeStamp;
+    open.send();
   };
   /** @param {Event} event */
   const onFiles = (event) => {
@@ -56,6 +63,8 @@ export function composer(open) {
         .value=${live(writing.text)}
         ${ref(focusOnArrival)}
         @input=${(/** @type {Event} */ event) => open.composer.draft.change({ text: inputOf(event).value })}
+        @beforeinput=${onTouched}
+        @blur=${onTouched}
         @keydown=${onKey}
         @paste=${(/** @type {ClipboardEvent} */ event) => paste(draft, event)}
       ></textarea>

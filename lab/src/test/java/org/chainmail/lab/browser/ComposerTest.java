@@ -45,6 +45,26 @@ class ComposerTest extends WardTest {
   }
 
   @Test
+  void anEnterThatBouncesSendsTheCorrectionAndNotTheDraftBeneath() {
+    nadia.say(ward, "Bed 9: 5 mg");
+    tab.open("Triage").composer().fill("Bed 4: insulin 10");
+    tab.actOn("5 mg", "Correct");
+    tab.composer().fill("Bed 9: 6 mg");
+    tab.page()
+        .evaluate(
+            "() => { window.presses = [1, 2].map(() => new KeyboardEvent('keydown', { key: 'Enter' })) }");
+
+    tab.composer().evaluate("box => box.dispatchEvent(presses[0])");
+    assertThat(tab.composer()).hasValue("Bed 4: insulin 10");
+    tab.composer().evaluate("box => box.dispatchEvent(presses[1])");
+
+    assertThat(tab.saved("Bed 9: 5 mg")).containsText("6 mg");
+    assertThat(tab.composer()).hasValue("Bed 4: insulin 10");
+    tab.send("Bed 4: insulin 100");
+    assertThat(tab.saved("insulin")).containsText("insulin 100");
+  }
+
+  @Test
   void aCorrectionThatWasBegunOutlastsAReplyAnotherCorrectionAndAReload() {
     nadia.say(ward, "Bed 4: morphine 10 mg");
     nadia.say(ward, "Bed 2: insulin 4 units");

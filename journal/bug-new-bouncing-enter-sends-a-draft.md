@@ -1,0 +1,13 @@
+# A second Enter sent a half-typed draft
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** Two presses, 80 ms apart, sent a correction and then the draft beneath it: "insulin 10", of 100.
+
+**Cause.** Only a key that was held down was ignored.
+
+**Fix.** For half a second after Enter has sent a correction, another sends nothing, unless the box has been edited or left.
+
+**Test.** `ComposerTest.anEnterThatBouncesSendsTheCorrectionAndNotTheDraftBeneath`.
+
+**Cost.** None.

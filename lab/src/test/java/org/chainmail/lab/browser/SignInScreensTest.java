@@ -9,13 +9,16 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.microsoft.playwright.CDPSession;
+import com.microsoft.playwright.Route;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,6 +201,38 @@ class SignInScreensTest extends BrowserTest {
     pc.press("Sign in as someone else");
 
     assertThat(pc.find("#username")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "sign-outs at the provider")
+  void aSignOutThatTheProviderMissedIsRepeated() throws IOException {
+    hospital.list("cleo");
+    Tab pc = browse(hospital.page());
+    pc.press("This is a shared computer");
+    pc.press("Sign in with my hospital account");
+    logIn(pc, "cleo");
+    pc.press("Cancel");
+    AtomicInteger signOuts = new AtomicInteger();
+    pc.page()
+        .route(
+            url -> url.contains("/logout?"),
+            route -> {
+              if (signOuts.incrementAndGet() == 1) {
+                route.fulfill(
+                    new Route.FulfillOptions()
+                        .setContentType("text/html")
+                        .setBody("<h1>Down</h1>"));
+              } else {
+                route.resume();
+              }
+            });
+    pc.press("Sign in with my hospital account");
+    assertThat(pc.find("h1")).hasText("Down");
+
+    pc.page().navigate(hospital.page().toString());
+    assertThat(pc.find("#kc-login")).isVisible();
+
+    assertThat(signOuts.get()).as("sign-outs at the provider").isEqualTo(2);
   }
 
   /** One tab plays both phones, since a virtual security key cannot be moved to another. */

@@ -111,6 +111,10 @@ final class GuestCall implements Channel.Listener {
     if (why.reason() == Disconnect.Reason.REVOKED) {
       hangUp();
       answer.fail("this sign-in, or its spare key, has been revoked");
+    } else if (why.reason() == Disconnect.Reason.EXPIRED && signer != null) {
+      // This PC's clock is slow, and took the sign-in for one that can still be unlocked.
+      hangUp();
+      new GuestCall(null, site, question, answer).tryNext(why.detail());
     } else {
       tryNext(why.detail());
     }

@@ -6,7 +6,7 @@
 
 **Cause.** Only five signs counted as punctuation, and the first heading that fitted won.
 
-**Fix.** A new role that differs from a present one only by punctuation is refused, as is a second column of roles or logins. Making them one role would have changed ids that are stored.
+**Fix.** A new role that differs from a present one only by punctuation is refused, as is a second column of roles or logins. A ditto mark, which made a role of that name, now continues the role above. Making two spellings one role would have changed ids that are stored.
 
 **Test.** `RotaListTest.aSecondColumnOfRolesOrLoginsIsRefusedByName`, which failed first, and `DecreesTest.aRoleInOtherPunctuationIsNotMadeBesideTheFirst`, which was not run without the fix.
 

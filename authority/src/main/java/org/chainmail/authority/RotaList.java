@@ -34,6 +34,8 @@ public final class RotaList {
   private static final Pattern CONTACT_WORD =
       Pattern.compile("(tele)?phone|tel|telefon|mobile|bleep|pager|ext|extension|site");
 
+  private static final Pattern DITTO = Pattern.compile("-?[\"'“”„〃]+-?");
+
   private static final Splitter WORDS = Splitter.onPattern("[^\\p{L}\\p{N}]+");
   private static final String MONTH =
       "(jan|feb|mar|apr|ma[yi]|jun|jul|aug|sep|o[ck]t|nov|de[cz])[a-z]*";
@@ -53,7 +55,7 @@ public final class RotaList {
 
   private RotaList() {}
 
-  /** A row with no role continues the one above, as merged cells are saved. */
+  /** A row with no role, or a ditto mark, continues the one above, as merged cells are saved. */
   public static List<ListRole> read(Path file, @Nullable String userHeading) throws IOException {
     Sheet sheet =
         Sheet.read(
@@ -71,7 +73,7 @@ public final class RotaList {
         userColumn,
         row -> {
           String written = StaffColumns.cell(row.cells(), roleColumn);
-          if (!written.isEmpty()) {
+          if (!written.isEmpty() && !DITTO.matcher(written).matches()) {
             names.add(written);
             Vetting.checkDisplayName("the role", written);
           } else if (names.isEmpty()) {

@@ -64,6 +64,13 @@ class RotaListTest {
         .satisfies(role -> assertThat(role.getPeopleList()).containsExactly("ada", "ben"));
   }
 
+  @Test
+  void aDittoMarkContinuesTheRoleAbove() throws IOException {
+    assertThat(read("Role,Login\nCardiology,ada\n\"\"\"\",ben\n"))
+        .singleElement()
+        .satisfies(role -> assertThat(role.getPeopleList()).containsExactly("ada", "ben"));
+  }
+
   private List<ListRole> read(String text) throws IOException {
     return RotaList.read(Files.writeString(folder.resolve("rota.csv"), text), null);
   }

@@ -8,6 +8,6 @@
 
 **Fix.** They choose it once. Strict lines of `send -` go on in the part where the last was saved, which had the same mistake.
 
-**Test.** `RestoreIT.whatWasSeenBeforeARestoreSaysNothingOfTheSuccessor`. It is a race, so that test can miss it. The finder's script passes.
+**Test.** `RestoreIT.whatWasSeenInOnePartSaysNothingOfTheNext`, which fails without the fix. A first test raced real commands, and was replaced because it could miss.
 
 **Cost.** None.

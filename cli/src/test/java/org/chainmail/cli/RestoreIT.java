@@ -3,11 +3,15 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendOptions;
+import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,10 +26,10 @@ class RestoreIT {
 
   @Test
   void afterARestoreMembersKeepWhatTheyHadAndGoOnInASuccessor(@TempDir Path folder)
-      throws IOException {
+      throws Exception {
     try (Ward ward = new Ward(folder)) {
       ward.up();
-      ward.enroll("alice", "bob", "lab", "cleo", "dan", "eve");
+      ward.enroll("alice", "bob", "lab", "cleo", "dan");
       String late = ward.create("dan", "Late", "cleo");
       ward.read("cleo", late);
       String chat = ward.create("alice", "Ward 7", "bob");
@@ -42,9 +46,8 @@ class RestoreIT {
       String scans = ward.create("alice", "Scans", "bob");
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
-      String drips = ward.create("alice", "Drips", "bob,eve");
-      ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 300)).succeeds();
-      ward.as("eve", "read", drips).succeeds();
+      String drips = ward.create("alice", "Drips", "bob");
+      ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 4)).succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
       ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
@@ -106,8 +109,8 @@ class RestoreIT {
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
       aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
-      whatWasSeenBeforeARestoreSaysNothingOfTheSuccessor(ward, drips);
       aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
+      whatWasSeenInOnePartSaysNothingOfTheNext(ward, late);
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
@@ -121,18 +124,6 @@ class RestoreIT {
 
     assertThat(ward.as("alice", "send", old, "10 units", "--correct=1").exitsWith(Exit.ERROR).err())
         .contains("#1 could be either");
-  }
-
-  /** Her device meets the successor while these are being composed. */
-  private static void whatWasSeenBeforeARestoreSaysNothingOfTheSuccessor(Ward ward, String old) {
-    String send =
-        "{'op':'send','conversation':'%s','text':'give'}".formatted(old).replace('\'', '"');
-    ward.as("eve", "pipe").input(Collections.nCopies(200, send)).succeeds();
-
-    assertThat(ward.read("bob", old))
-        .filteredOn(message -> message.get("sender").asText().equals("eve"))
-        .hasSize(200)
-        .allMatch(message -> message.get("crossed").asBoolean());
   }
 
   private static void anOldIdChangesThePresentMembers(Ward ward, String old) {
@@ -160,6 +151,21 @@ class RestoreIT {
     phone.succeeds();
     screen.kill();
     tail.kill();
+  }
+
+  /** As a command that meets the successor just after it has worked out what its user has read. */
+  private static void whatWasSeenInOnePartSaysNothingOfTheNext(Ward ward, String old)
+      throws Exception {
+    ward.as("dan", "read", old).succeeds();
+    try (Device dan = Device.open(ward.home("dan"))) {
+      Conversation part = dan.conversation(ConversationId.parse(old));
+      SendOptions options = SendOptions.DEFAULT.withStrict(true).withSeen(3000);
+      Composition order = new Composition("give heparin", false, null, null, null);
+
+      assertThat(order.send(null, dan, List.of(part), part, options).await(Typed.PATIENCE))
+          .as("a strict send that has seen nothing of the successor")
+          .isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));
+    }
   }
 
   private static void aProgramsIndexNeverPicksBetweenTwoCalls(Ward ward) {

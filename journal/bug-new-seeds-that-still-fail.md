@@ -1,0 +1,18 @@
+# Five seeds that were traced and not fixed
+
+**Found by** the simulation, among 8,510 fresh seeds. Any change of timing redraws them.
+
+**8001430: a send waited 7.6 s longer than allowed.** Its device was 9,900 entries behind on a slow link, and an order to erase lay near the end. `ErasureScout` reads ahead to that order and keeps only hashes, so the backlog was fetched twice.
+A change of leader had also had the first page sent five times. The send then ended rightly. Keeping the pages would mean storing entries whose missing bodies nothing yet explains, which is no small change.
+`LongWaitsTest.aBacklogThatEndsInAnErasureIsFetchedOnce` is expected to fail.
+
+**8005006: a send waited 5.2 s, where 5 are allowed.** A member left the hospital, and the ward paused for 3 s while devices asked the witness to date her last entries, as [the manual](../docs/roster.md#revoked-devices) says. The sender's round trip was 390 ms. It has no test of its own.
+
+**8006170: a catch-up ended short, after a lie had ended.** The relay had been altering that device's entries until half a second before the catch-up began, and the device was still raising alarms over them. `catchUp` ends when an alarm stops it. The checker excuses only a read during the lie, and was left so.
+
+**8006886: an isolated node gave receipts for newer entries.** It became leader after the cut, and the simulation's stand-in for Raft gives a new leader all of one shared log. The majority had saved those entries, and a real replica could not have had them. The stand-in was left so.
+
+**8000633: the checker saw a leak, and there was none.** A rota removed someone from a role's conversation, and a restore cut that entry. She was back on the rota 14 s before the successor was founded, and stayed on it, so nobody repeated the removal.
+`Secrecy` looks for an entry that adds her again, and knows nothing of rotas. It was left as it is, so a seed like this one fails wrongly.
+
+**Cost.** None.

@@ -25,4 +25,24 @@ A change is still slower than in 0.3.0. It is now [reported only once the witnes
 
 **Cost.** Messages wait one round trip for such a removal at its first try, and not at its second. [The figures](cost-of-the-fixes.md#a-ward-whose-members-keep-changing) show no clear cost at p99.
 
-**Since.** Later changes of timing left 10 or more removals waiting in `removalsThatHaveHadToQueueDoNotFallFurtherBehind`, which wants fewer. Its limit is unchanged, and it is marked as expected to fail, so no test now guards this fix.
+## Removals waited for an epoch that nobody still wanted
+
+**Found by** that test, which had 10 removals waiting, wants fewer, and was for a while marked as expected to fail.
+
+**What changed.** By bisection, `689fe160`, on which the fix above was rebased. It has nothing to do with removals: it gives each simulated node another thread, and so redraws the run. The new run met an older flaw.
+
+**Cause.** Members open epochs as a chore, to pass on older keys. One whose epoch had been voided twice counted as starving, and removals waited for it for 2 s or more. But it had dropped the chore, and was not coming back. The trace had stalls of 0.6, 0.7 and 1.9 s, where a removal takes 0.2 s.
+
+**Fix.** A run that only opens an epoch is awaited for eight of its sender's round trips, without the 2 s on top.
+
+**Test.** The same, with its limit, timing and seed unchanged, and no mark. Removals that still waited, with seeds 1 to 8:
+
+| Build | Waiting |
+|---|---|
+| Neither fix | 19, 19, 20, 21, 19, 20, 20, 18 |
+| The first | 10, 5, 5, 4, 6, 4, 6, 7 |
+| Both | 5, 7, 6, 6, 6, 6, 5, 6 |
+
+So this ends that stall, and does not shorten the usual queue.
+
+**Cost.** A nearby device that must open an epoch of its own, amid several removals a second, is waited for less long. No test has one. Not measured on real processes.

@@ -94,7 +94,6 @@ class RivalRemovalsTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "removals that still wait", atTimes = true)
   void removalsThatHaveHadToQueueDoNotFallFurtherBehind() {
     assertQueueStaysShort(90);
   }

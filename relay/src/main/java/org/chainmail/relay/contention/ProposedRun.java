@@ -95,6 +95,10 @@ public record ProposedRun(
         && state.access().openEpochs().values().stream().anyMatch(at -> at > first.base().index());
   }
 
+  boolean onlyOpensAnEpoch() {
+    return entries.size() == 1 && firstHeader().kind() == Kind.EPOCH;
+  }
+
   /** Whether it is a removal with the epoch that follows it. */
   boolean replacesEpochs() {
     return firstHeader().kind() == Kind.MEMBERS && entries.getLast().header().kind() == Kind.EPOCH;

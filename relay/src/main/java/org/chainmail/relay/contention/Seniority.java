@@ -68,9 +68,10 @@ final class Seniority {
       triers.put(run.device(), trier);
     }
     trier.seenAtNanos = nowNanos;
+    // An epoch by itself is mostly a chore, which its sender drops without a word.
+    long shortestNanos = run.onlyOpensAnEpoch() ? 0 : SHORTEST_HOLD_NANOS;
     trier.holdNanos =
-        Math.min(
-            SHORTEST_HOLD_NANOS + ROUND_TRIPS * run.claimedRoundTripNanos(), LONGEST_HOLD_NANOS);
+        Math.min(shortestNanos + ROUND_TRIPS * run.claimedRoundTripNanos(), LONGEST_HOLD_NANOS);
   }
 
   void onAppended(ProposedRun run) {

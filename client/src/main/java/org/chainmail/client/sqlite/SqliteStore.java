@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.chainmail.client.SendId;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.DeviceStore;
@@ -245,6 +246,20 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public List<Outgoing> pending(ConversationId id, int limit) {
     return sends(PENDING, id, limit);
+  }
+
+  @Override
+  public List<Outgoing> pendingInAny(Set<ConversationId> ids) {
+    Map<Long, Outgoing> byNumber = new TreeMap<>();
+    for (ConversationId id : ids) {
+      db().all(
+              "SELECT id, value, number FROM sends WHERE state = ? AND conversation = ?",
+              row -> Map.entry(row.getLong(3), outgoing(row)),
+              PENDING,
+              id.encode())
+          .forEach(numbered -> byNumber.put(numbered.getKey(), numbered.getValue()));
+    }
+    return List.copyOf(byNumber.values());
   }
 
   @Override

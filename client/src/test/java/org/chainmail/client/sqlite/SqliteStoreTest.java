@@ -70,11 +70,15 @@ class SqliteStoreTest {
   }
 
   private Outgoing send(String text, long writtenAtMillis) {
+    return send(ward, text, writtenAtMillis);
+  }
+
+  private static Outgoing send(ConversationId to, String text, long writtenAtMillis) {
     Outgoing.Post post =
         new Outgoing.Post(Payload.ofText(text), 3, Spans.of(1, 2), true, List.of(Hash.ZERO));
     return new Outgoing(
         SendId.random(),
-        ward,
+        to,
         post,
         writtenAtMillis,
         writtenAtMillis + 1,
@@ -246,6 +250,19 @@ class SqliteStoreTest {
     }
     try (SqliteStore store = open()) {
       assertThat(store.pending(ward, 10)).containsExactly(doomed, stop);
+    }
+  }
+
+  @Test
+  void theSendsOfSeveralConversationsHaveOneOrderWhateverTheirDates() throws IOException {
+    ConversationId next = new ConversationId(1, Hash.ZERO);
+    List<Outgoing> queued = List.of(send("give", 3), send(next, "stop", 2), send("halve", 1));
+    try (SqliteStore store = open()) {
+      queued.forEach(store::put);
+      store.put(send(new ConversationId(2, Hash.ZERO), "elsewhere", 0));
+      store.put(send("refused", 0).settled(new Outcome.Refused(Refusal.EXPIRED)));
+
+      assertThat(store.pendingInAny(Set.of(ward, next))).isEqualTo(queued);
     }
   }
 

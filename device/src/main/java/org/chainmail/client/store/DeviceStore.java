@@ -109,6 +109,9 @@ public interface DeviceStore extends AutoCloseable {
   /** The first pending sends, in order. This is on the path of every delivery. */
   List<Outgoing> pending(ConversationId conversation, int limit);
 
+  /** The pending sends of several conversations, in the one order in which they were added. */
+  List<Outgoing> pendingInAny(Set<ConversationId> conversations);
+
   /** Those that {@linkplain Outgoing#isSetback ended otherwise than was meant}, in order. */
   List<Outgoing> setbacks(ConversationId conversation);
 

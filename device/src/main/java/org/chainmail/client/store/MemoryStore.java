@@ -129,6 +129,13 @@ public class MemoryStore implements DeviceStore {
   }
 
   @Override
+  public List<Outgoing> pendingInAny(Set<ConversationId> conversations) {
+    return sends.values().stream()
+        .filter(send -> send.isPending() && conversations.contains(send.conversation()))
+        .toList();
+  }
+
+  @Override
   public List<Outgoing> setbacks(ConversationId conversation) {
     return sends.values().stream()
         .filter(send -> send.conversation().equals(conversation))

@@ -120,7 +120,6 @@ final class SendOutcomes {
       report(send);
       return;
     }
-    HeldBackSends.beforeQueuing(state);
     long now = state.steps().wallMillis();
     send =
         new Outgoing(
@@ -374,17 +373,20 @@ final class SendOutcomes {
         refuse(send, Objects.requireNonNull(send.stopReason()));
       }
     }
-    List<Outgoing> rest = allPending();
+    if (staying.isEmpty()) {
+      return false;
+    }
+    WardsQueue rest = WardsQueue.from(state.id(), store);
     for (Outgoing send : staying) {
       // A removal does no harm twice, and what waits behind it was not written for those people.
       if (send.stopReason() == null
           && send.intent() instanceof Outgoing.Change(Control.Members change)
           && !change.removed().isEmpty()) {
         queue(new Control.Members(change.removed(), List.of()));
-        putLast(rest);
+        rest.putLast();
       }
     }
-    return !staying.isEmpty();
+    return true;
   }
 
   /**
@@ -397,9 +399,9 @@ final class SendOutcomes {
         || (isInherited(send) && KnownSuccessor.of(state.id(), store).successor().isPresent());
   }
 
-  /** Moves sends that never left to the successor, ahead of those written there since. */
+  /** Moves sends that never left to the successor, among those that were queued there. */
   void moveAllTo(SendOutcomes next) {
-    List<Outgoing> later = HeldBackSends.takeAll(next.state);
+    WardsQueue waiting = WardsQueue.from(state.id(), store);
     Supplier<ForgottenEntries> there = Suppliers.memoize(() -> ForgottenEntries.in(next.state));
     for (Outgoing send : allPending()) {
       if (isInherited(send)) {
@@ -409,16 +411,9 @@ final class SendOutcomes {
       }
     }
     ForgottenEntries.clear(next.state);
-    putLast(later);
+    waiting.putLast();
     state.markChanged();
     next.state.markChanged();
-  }
-
-  private void putLast(List<Outgoing> sends) {
-    for (Outgoing send : sends) {
-      store.forget(send.id());
-      store.put(send);
-    }
   }
 
   private List<Outgoing> allPending() {

@@ -185,6 +185,11 @@ final class BrowserStore implements DeviceStore {
   }
 
   @Override
+  public List<Outgoing> pendingInAny(Set<ConversationId> conversations) {
+    return sends.open().pendingInAny(conversations);
+  }
+
+  @Override
   public List<Outgoing> setbacks(ConversationId conversation) {
     return sends.open().setbacks(conversation);
   }

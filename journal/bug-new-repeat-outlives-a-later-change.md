@@ -16,6 +16,10 @@
 
 **Left.** Until a device that holds the removal is back, nobody can know of it, and the person reads the ward. That is so of any removal that the witness has lost. A device cannot tell that the witness has lost its disk, so the only way round would be never to repeat an addition.
 
+**A bug of the fix, not fixed.** An independent check by a model, on real processes, lost an addition, a removal and a second addition. An admin who held only the first two undid the repeat while the third was still being handed back. Her removal counts as a decision, so the person stays out. It took one restore, with the witness intact, and did not show before the fix. Waiting for every missing entry would halt a ward that has lost some for good, and nothing tells her removal from a deliberate one. We kept the fix, since a member who is wrongly out can be added, and one who is wrongly in reads on. `undoingARepeatDoesNotHideALaterAddition` brings the three back one by one, and is expected to fail.
+
+The same check found that a repeated addition hides a later lost promotion, for the same reason (`aRepeatedAdditionDoesNotHideALaterPromotion`, expected to fail). No fix was tried.
+
 **Tests.** `SupersededRepeatsTest`. The promotion, with and without the witness, the addition and the rename were each seen to fail.
 
 **Cost.** An admin who gives such a seat anew without knowing of the removal, or did so under 0.3.0, has to give it again. So she may after an addition, a removal and another addition that come back one by one. A seat that is given back knowingly takes one more entry.

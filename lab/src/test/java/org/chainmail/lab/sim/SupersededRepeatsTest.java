@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Summary;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,38 @@ class SupersededRepeatsTest extends DisasterWard {
 
     rename(doctor, "Ward 8");
     assertThat(onceAllHaveWritten().title()).as("a title that is chosen again").isEqualTo("Ward 8");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the addition that was saved last")
+  void undoingARepeatDoesNotHideALaterAddition() {
+    SimulatedDevice tablet = enrol("doctor");
+    settle();
+    afterLosing(
+        () -> seat(doctor, false),
+        this::remove,
+        () -> {
+          seat(tablet, false);
+          switchOff(tablet);
+          wipeWitnesses();
+        });
+
+    tablet.start();
+    send(tablet, "I am back");
+    Summary next = onceAllHaveWritten();
+
+    assertThat(summaryOn(nurse, ward).members()).containsKey(agency.user());
+    assertThat(next.members()).as("the addition that was saved last").containsKey(agency.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the rights that were saved last")
+  void aRepeatedAdditionDoesNotHideALaterPromotion() {
+    Summary next = afterLosing(() -> seat(doctor, false), () -> seat(sister, true), () -> {});
+
+    assertThat(summaryOn(nurse, ward).isAdmin(agency.user())).isTrue();
+    assertThat(next.members()).containsKey(agency.user());
+    assertThat(next.isAdmin(agency.user())).as("the rights that were saved last").isTrue();
   }
 
   private Summary afterLosing(Runnable first, Runnable second, Runnable alsoLost) {

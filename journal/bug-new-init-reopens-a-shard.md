@@ -36,6 +36,18 @@ On real processes, a new cluster with 40 messages was given one old backup. It c
 
 **Not taken:** an id for each `init`, which must stay safe to repeat at any node. Nor the clock, since a quick second `init` would look like a few thousand elections.
 
-**Left.** Two creations draw the same term once in 524,287 times, and two by 0.3.0 or earlier always begin at 0. Only a backup is compared: a storage snapshot of the earlier shard, on a minority of the nodes, is not.
+**Left.** Two creations draw the same term once in 524,287 times, and two by 0.3.0 or earlier always begin at 0.
 
 **Cost.** No format changes. Terms have up to 13 digits. A new shard's other voters wait one more round of probes. A backup of a trial, given by mistake to a node of the cluster that followed it, now always closes the shard.
+
+## With one old disk, and not a backup
+
+**Found by** an independent check by a model, of the fix above, which had made it likelier.
+
+**Cause.** A trial's disk came back on one node of three. One time in two its random term was the higher, however little it held, so its log passed for the best.
+
+**Fix.** A starting replica of an open shard gives way if a serving replica, or a majority, has a log of another lineage. It is refilled, and its files stay in `shard-N.other-T`, since they may be the last copy.
+
+**Test.** `BackupAfterInitTest.aDiskOfTheOldShardGivesWayAndIsKept`, for either order of terms. It was not run before the fix, where only the finder's script failed.
+
+**Not covered.** One old disk, one new and one empty, all starting at once, are still ordered by term.

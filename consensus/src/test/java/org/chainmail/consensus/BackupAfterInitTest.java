@@ -31,6 +31,7 @@ class BackupAfterInitTest {
   private TestCluster cluster;
   private TestNode first;
   private Path backup;
+  private Path oldDisk;
 
   @AfterEach
   void close() throws IOException {
@@ -81,6 +82,21 @@ class BackupAfterInitTest {
     assertThat(List.of(first, second)).anyMatch(BackupAfterInitTest::hasSetFilesAside);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskOfTheOldShardGivesWayAndIsKept(boolean diskHasTheLaterTerm) throws IOException {
+    backUpAndBeginAgain(diskHasTheLaterTerm);
+    commit(5, "obs");
+
+    restore(first, oldDisk);
+
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
+    cluster.commit(0, "next");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs", "next"));
+    assertThat(first.commands(0)).doesNotContain("stop dose");
+    assertThat(first.data).isDirectoryContaining("glob:**/shard-0.other-*");
+  }
+
   private void backUpAndBeginAgain(boolean backupHasTheLaterTerm) throws IOException {
     cluster = new TestCluster(folder, 0);
     Init.Builder init = Init.newBuilder().setShards(1);
@@ -95,8 +111,9 @@ class BackupAfterInitTest {
     create(init);
     commit(20, "stop dose");
     backup = backUp(first, "backup");
+    cluster.nodes.forEach(TestNode::crash);
+    oldDisk = first.copyDisk();
     for (TestNode node : cluster.nodes) {
-      node.crash();
       node.wipe();
     }
     create(init);

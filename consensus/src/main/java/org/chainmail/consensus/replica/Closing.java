@@ -147,6 +147,10 @@ final class Closing {
     if (replies.stream().anyMatch(this::wouldOverwriteBackup)) {
       throw setAside("its backup is of another creation of the shard");
     }
+    if (isDiskOfAnotherLineage(replies)) {
+      noteWhatMayBeGivenBack();
+      throw new OtherLineage();
+    }
     if (context.isClosed()) {
       return mayJoinThoughClosed(replies);
     }
@@ -181,6 +185,16 @@ final class Closing {
 
   private static boolean isOfAnotherLineage(Position last, Position closedAt, Position backup) {
     return Lineage.differs(last, backup) || Lineage.differs(closedAt, backup);
+  }
+
+  /** Its terms say nothing about which log is the later, so it must take no part in Raft. */
+  private boolean isDiskOfAnotherLineage(Collection<ProbeReply> replies) {
+    List<ProbeReply> others =
+        replies.stream().filter(reply -> Lineage.differs(reply.getLast(), store.last())).toList();
+    return !store.state().getFromBackup()
+        && !context.mayHaveRivals()
+        && (others.stream().anyMatch(ProbeReply::getServing)
+            || others.size() >= Groups.majority(context.placement().getVotersCount()));
   }
 
   private boolean wouldOverwriteBackup(ProbeReply reply) {

@@ -291,6 +291,7 @@ public final class Replicas {
       if (!(cause instanceof DamageException
           || cause instanceof RaftException
           || cause instanceof NoRoomException
+          || cause instanceof OtherLineage
           || cause instanceof HistoryChanged)) {
         onFatal.accept(cause);
         return;
@@ -299,10 +300,15 @@ public final class Replicas {
           () -> {
             if (failed.equals(replica)) {
               closeReplica();
-              legacy = cause instanceof HistoryChanged ? Optional.empty() : failed.legacy();
+              legacy =
+                  cause instanceof HistoryChanged || cause instanceof OtherLineage
+                      ? Optional.empty()
+                      : failed.legacy();
               if (cause instanceof DamageException
                   || (cause instanceof HistoryChanged changed && changed.diverged())) {
                 setAside(cause);
+              } else if (cause instanceof OtherLineage) {
+                keepApart(cause);
               } else if (cause instanceof NoRoomException) {
                 makeRoom(failed.context(), cause);
               } else {
@@ -312,6 +318,17 @@ public final class Replicas {
               later(this::followMap);
             }
           });
+    }
+
+    /** Not in the quarantine, which is deleted once the replica is whole. */
+    private void keepApart(Throwable cause) throws IOException {
+      Path kept = path.resolveSibling(Groups.name(group) + ".other-" + System.currentTimeMillis());
+      log.error(
+          "{} starts again as empty, and its files stay in {} until you delete them: {}",
+          Groups.name(group),
+          kept,
+          cause.getMessage());
+      Disk.rename(path, kept);
     }
 
     private void makeRoom(ReplicaContext stopped, Throwable cause) throws IOException {

@@ -225,10 +225,10 @@ def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
             if any(separator in later for cell in cells for later in cell.splitlines()[1:]):
                 raise csv.Error(f"{line} ends a cell in quotes that seems to hold other rows")
             title, login = " ".join(row[ward].split()), as_login(row["login"])
+            named.append(title)
             if title and login:
                 admin = row.get("admin", "").strip().lower() == "yes"
                 seats[title][login] = admin or seats[title].get(login, False)
-                named.append(title)
             else:
                 half_rows[line] = title, login
     spellings: dict[str, str] = {}
@@ -237,6 +237,7 @@ def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
             raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
     founded = {title.casefold(): title for title in known}
     seats = {title if title in known else founded.get(title.casefold(), title): them for title, them in seats.items()}
+    may_be_merged = not any(title and title == below for title, below in zip(named, named[1:]))
     leaving = [
         (title, login)
         for title in seats.keys() & known.keys()
@@ -246,8 +247,7 @@ def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
         for title, login in leaving:
             if (half[0].casefold(), half[1]) in ((title.casefold(), ""), ("", login)):
                 raise csv.Error(f"{line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
-        # A list with merged cells names each ward only once.
-        if half[1] and len(named) == len(seats):
+        if half[1] and may_be_merged:
             raise csv.Error(f"{line} names no ward, as if cells were merged. Name the ward in every row")
     return seats
 

@@ -8,9 +8,9 @@
 
 **Fix.** `send` says which part its number counts in. `LaterNumbers` remembers that an old id has been answered with a later part's numbers. From then on an index that fits the user's message in both is refused, unless the two are versions of one message. `--this-part` chooses the old one.
 
-**What went wrong.** At first only `send` remembered, and only `send` refused. The next check got the same wrong dose from the number that `outbox` printed, and acknowledged the wrong call by one from `read`. Those now count too, and `acknowledge` and `save` refuse. A third check found the same of a `read --follow` that was open through the restore, so `read` remembers as it prints each part. A fourth ended `send -` with Ctrl-C, and used `--shared`, which stores nothing. So `send` remembers before it prints, and a shared PC always refuses. A number that one device printed and another is given is not guarded, but by the notice beside it.
+**What went wrong.** At first only `send` remembered, and only `send` refused. The next check got the same wrong dose from the number that `outbox` printed, and acknowledged the wrong call by one from `read`. Those now count too, and `acknowledge` and `save` refuse. A third check found the same of a `read --follow` that was open through the restore, so `read` remembers as it prints each part. A fourth ended `send -` with Ctrl-C, and used `--shared`, which stores nothing. So `send` remembers before it prints, and a shared PC always refuses. That at first did nothing, as a fifth check showed: a shared PC that is given a whole id had fetched no later part. It now fetches each. A number that one device printed and another is given is not guarded, but by the notice beside it.
 
-**Test.** `RestoreIT.anIndexNeverPicksBetweenTwoMessages` and `aNumberIsRememberedThoughItsCommandIsKilled`. `--shared` was tried only by the finder's script.
+**Test.** `RestoreIT.anIndexNeverPicksBetweenTwoMessages`, `aNumberIsRememberedThoughItsCommandIsKilled` and `aSharedPcFetchesTheLaterPartsBeforeItTakesANumber`.
 
 **Not taken.** Treating an old id like a title, so that every index which two parts have is refused. A script that takes `conversation` and `index` from `read --json` is right today, and would have broken.
 

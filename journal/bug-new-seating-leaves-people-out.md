@@ -6,7 +6,7 @@
 
 **Cause.** A row with no ward counted as someone who has none. Spellings were compared only within one file.
 
-**Fix.** A row with no ward is refused if the list names no ward twice, as one with merged cells does not. A ward that has been founded is known in any case.
+**Fix.** A row with no ward is refused unless some ward is named in two rows running, which merged cells never are. The first rule, that no ward is named twice, missed a ward in two blocks. A ward that has been founded is known in any case.
 
 **Test.** `ExampleBotsTest.seatingRefusesWhatMayBeMergedCells` and `seatingKnowsAWardInAnotherCase`, which were not run without the fix.
 

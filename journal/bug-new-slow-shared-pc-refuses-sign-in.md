@@ -8,6 +8,6 @@
 
 **Fix.** On that refusal it asks for a new sign-in.
 
-**Test.** None in the suite, which cannot move a real authority's clock. The finder's script moved it with libfaketime.
+**Test.** None in the suite, which cannot move a real authority's clock. The finder's script moves it with libfaketime, and now passes.
 
 **Cost.** One more connection in that case.

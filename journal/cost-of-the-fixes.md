@@ -71,3 +71,12 @@ The third of `765269c1` was called spoiled. Whether n1 led was not recorded.
 | `765269c1` | 29.1, 29.8, 29.4 | 302, 448, 171 | 1,645, 2,038, 1,409 | 566, 304, 336 | 3.53, 3.75, 3.59 | 0.53, 0.57, 0.54 |
 
 So the fixes cost about 1.5 ms at the median, 5% more of the relay's processors and 60% more of the witness's. The ranges of the p99 overlap.
+
+The same on `c58757ad`, with no violation and none called spoiled:
+
+| Commit | Delivery p50, ms | p99 | Longest stall | Relay cores | Witness cores |
+|---|---|---|---|---|---|
+| `c3f85444` | 28.2, 28.1, 27.9 | 108, 353, 205 | 331, 341, 243 | 3.57, 3.44, 3.38 | 0.39, 0.34, 0.34 |
+| `c58757ad` | 29.5, 28.7, 29.0 | 226, 135, 143 | 346, 260, 234 | 3.65, 3.40, 3.45 | 0.54, 0.50, 0.51 |
+
+That is about 1 ms at the median and half as much again of the witness's processors. The relay's ranges overlap, as do those of the p99.

@@ -86,6 +86,7 @@ export function composer(open) {
           title="Send"
           ?disabled=${isBlank(writing)}
           @mousedown=${keepKeyboardUp}
+          @keydown=${onKey}
         >
           ${icon("send")}
         </button>

@@ -42,8 +42,9 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
     if (!isById() || !wereGiven()) {
       return;
     }
-    List<Conversation> parts = Successors.onFrom(device, named);
     Message earlier = Messages.at(action, List.of(named), index);
+    List<Conversation> parts =
+        action.shared == null ? Successors.onFrom(device, named) : fetchedOnward();
     for (Conversation part : parts.subList(1, parts.size())) {
       Message later =
           Messages.in(action, part, index)
@@ -55,6 +56,18 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
                 .formatted(index, Messages.origin(earlier), Messages.origin(later)));
       }
     }
+  }
+
+  /** A shared PC starts with nothing, so it learns of each part from the one before. */
+  private List<Conversation> fetchedOnward() throws InterruptedException, ExecutionException {
+    List<Conversation> parts = List.of(named);
+    Conversation fetched = null;
+    while (!parts.getLast().equals(fetched)) {
+      fetched = parts.getLast();
+      action.await(fetched.catchUp());
+      parts = Successors.onFrom(device, named);
+    }
+    return parts;
   }
 
   /** Two versions of one message are no choice. */

@@ -38,6 +38,8 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     boolean current =
         (!added.isEmpty() || !nonMembers(newest(device, conversation)).isEmpty())
             && action.catchesUp(conversation);
+    // Before the summary, which lists a returner until the ward has recorded that they had left.
+    List<UserId> departed = current ? conversation.departed().get() : List.of();
     Optional<Summary> known = newest(device, conversation);
     // The chain allows removing a stranger, and a mistyped name must not pass for a removal.
     if (!nonMembers(known).isEmpty()) {
@@ -52,7 +54,7 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
         removed,
         added.stream()
             .map(user -> seat(user, known))
-            .filter(seat -> !(sparing && isHeld(seat, known)))
+            .filter(seat -> !(sparing && isHeld(seat, known)) || departed.contains(seat.user()))
             .toList(),
         admin == null);
   }

@@ -210,7 +210,8 @@ final class PipeCommand extends DeviceAction {
     if (!Waiting.until(patience, () -> !hasPendingChange(device, newest))) {
       throw stillPending();
     }
-    return newest;
+    // That change may have founded the successor.
+    return Successors.onFrom(device, newest).getLast();
   }
 
   /** An earlier run may have left one. */

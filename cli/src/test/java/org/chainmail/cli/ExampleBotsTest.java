@@ -180,7 +180,8 @@ class ExampleBotsTest {
 
   @Test
   void seatingRefusesWhatMayBeMergedCells() throws IOException {
-    Files.writeString(folder.resolve("staff"), "ward,login\nWard 7,ada\n,ben\nWard 8,cleo\n");
+    Files.writeString(
+        folder.resolve("staff"), "ward,login\nWard 7,ada\n,ben\nWard 8,cleo\nWard 7,dan\n");
 
     start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
 

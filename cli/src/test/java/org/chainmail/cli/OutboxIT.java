@@ -76,6 +76,23 @@ class OutboxIT {
   }
 
   @Test
+  void aReturnerIsAddedBesideARemovalThoughTheWardHadYetToDropHim() {
+    ward.enroll("dave");
+    String chat = ward.create("alice", "Swap", "bob,carol,dave");
+    ward.onCluster("authority", "revoke", "dave", "--leaver").succeeds();
+    ward.onCluster("authority", "invite", "dave", "--returning").succeeds();
+
+    String swap = "{'op':'members','conversation':'%s','add':['dave'],'remove':['carol']}";
+    ward.as("alice", "pipe").input(List.of(swap.formatted(chat).replace('\'', '"'))).succeeds();
+    ward.as("alice", "send", chat, "stop heparin").succeeds();
+
+    assertThat(
+            ward.as("alice", "status", chat, "--json").succeeds().line().get("members").toString())
+        .contains("dave")
+        .doesNotContain("carol");
+  }
+
+  @Test
   void aRefusedIdStaysRefusedOnceItIsCleared() {
     String chat = ward.create("alice", "Cleared", "bob");
     ward.as("alice", "send", chat, "stop dose").succeeds();

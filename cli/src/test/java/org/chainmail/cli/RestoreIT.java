@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendOptions;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,7 @@ class RestoreIT {
       String scans = ward.create("alice", "Scans", "bob");
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
+      String quiet = ward.create("alice", "Quiet", "bob");
       String drips = ward.create("alice", "Drips", "bob");
       ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 4)).succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
@@ -109,6 +112,8 @@ class RestoreIT {
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
       aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
+      aSharedPcFetchesTheLaterPartsBeforeItTakesANumber(ward, drips);
+      aStatusFollowsAChangeIntoTheSuccessorThatItFounds(ward, quiet);
       aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
       whatWasSeenInOnePartSaysNothingOfTheNext(ward, late);
       ward.as("alice", "status").succeeds();
@@ -123,6 +128,33 @@ class RestoreIT {
     typing.kill();
 
     assertThat(ward.as("alice", "send", old, "10 units", "--correct=1").exitsWith(Exit.ERROR).err())
+        .contains("#1 could be either");
+  }
+
+  private static void aStatusFollowsAChangeIntoTheSuccessorThatItFounds(Ward ward, String old) {
+    List<String> requests =
+        Stream.of(
+                "{'op':'members','conversation':'%s','add':['cleo']}",
+                "{'op':'status','conversation':'%s'}")
+            .map(request -> request.formatted(old).replace('\'', '"'))
+            .toList();
+
+    assertThat(ward.as("alice", "pipe").input(requests).succeeds().lines())
+        .filteredOn(line -> line.get("event").asText().equals("status"))
+        .singleElement()
+        .satisfies(status -> assertThat(status.get("members").toString()).contains("cleo"));
+  }
+
+  private static void aSharedPcFetchesTheLaterPartsBeforeItTakesANumber(Ward ward, String old)
+      throws Exception {
+    String phrase = ward.as("alice", "spare-key").succeeds().out();
+    String page =
+        "http://localhost:" + (LocalCluster.open(ward.dir()).authorityServer().port() + 1) + "/";
+
+    assertThat(
+            ward.withPhrase(phrase, "send", old, "10 units", "--correct=1", "--shared", page)
+                .exitsWith(Exit.ERROR)
+                .err())
         .contains("#1 could be either");
   }
 

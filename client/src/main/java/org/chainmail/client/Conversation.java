@@ -112,6 +112,11 @@ public final class Conversation
     return call(ConversationCore::unsentChanges);
   }
 
+  /** Members who have left the hospital, even if they are back, and have yet to be dropped. */
+  public CompletableFuture<List<UserId>> departed() {
+    return call(ConversationCore::departed);
+  }
+
   /**
    * This device's messages that landed although they were cancelled or had expired, until they are
    * dismissed. Tell their author, and their readers with {@link #explainOverruled}.

@@ -190,7 +190,7 @@ public final class ConversationCore {
         .toList();
   }
 
-  private List<UserId> departed() {
+  public List<UserId> departed() {
     return Warrants.departuresDue(newestState(), parts.revocations).stream()
         .map(Revocation::subject)
         .toList();

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComposerTest extends WardTest {
   @Test
@@ -44,8 +46,9 @@ class ComposerTest extends WardTest {
     assertThat(tab.composer()).hasValue("Bed 9 needs a");
   }
 
-  @Test
-  void anEnterThatBouncesSendsTheCorrectionAndNotTheDraftBeneath() {
+  @ParameterizedTest
+  @ValueSource(strings = {".composer textarea", ".composer .send"})
+  void anEnterThatBouncesSendsTheCorrectionAndNotTheDraftBeneath(String focused) {
     nadia.say(ward, "Bed 9: 5 mg");
     tab.open("Triage").composer().fill("Bed 4: insulin 10");
     tab.actOn("5 mg", "Correct");
@@ -54,9 +57,9 @@ class ComposerTest extends WardTest {
         .evaluate(
             "() => { window.presses = [1, 2].map(() => new KeyboardEvent('keydown', { key: 'Enter' })) }");
 
-    tab.composer().evaluate("box => box.dispatchEvent(presses[0])");
+    tab.find(focused).evaluate("it => it.dispatchEvent(presses[0])");
     assertThat(tab.composer()).hasValue("Bed 4: insulin 10");
-    tab.composer().evaluate("box => box.dispatchEvent(presses[1])");
+    tab.find(focused).evaluate("it => it.dispatchEvent(presses[1])");
 
     assertThat(tab.saved("Bed 9: 5 mg")).containsText("6 mg");
     assertThat(tab.composer()).hasValue("Bed 4: insulin 10");

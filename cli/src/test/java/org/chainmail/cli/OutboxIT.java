@@ -82,8 +82,9 @@ class OutboxIT {
     ward.onCluster("authority", "revoke", "dave", "--leaver").succeeds();
     ward.onCluster("authority", "invite", "dave", "--returning").succeeds();
 
-    String swap = "{'op':'members','conversation':'%s','add':['dave'],'remove':['carol']}";
-    ward.as("alice", "pipe").input(List.of(swap.formatted(chat).replace('\'', '"'))).succeeds();
+    String swap =
+        "{'op':'members','conversation':'%s','add':['dave'],'remove':['carol']}".formatted(chat);
+    ward.as("alice", "pipe").input(List.of(swap.replace('\'', '"'))).succeeds();
     ward.as("alice", "send", chat, "stop heparin").succeeds();
 
     assertThat(

@@ -1,0 +1,41 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.time.Duration;
+import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A running device's clock is set an hour fast, while the authority is up. */
+class ClockJumpsTest extends DisasterWard {
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+
+  @Test
+  void theNextMessageIsDatedByTheAuthority() {
+    site.openDesk();
+    doctor.machine().shiftClock(HOUR);
+
+    assertDatedRightly("heparin given", "its date");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the date after the second jump")
+  void soIsItIfThatHasHappenedBefore() {
+    site.openDesk();
+    doctor.machine().shiftClock(HOUR);
+    assertDatedRightly("heparin given", "the first date");
+    doctor.machine().shiftClock(-HOUR);
+    assertDatedRightly("obs done", "the date once the clock is right");
+    doctor.machine().shiftClock(HOUR);
+
+    assertDatedRightly("heparin stopped", "the date after the second jump");
+  }
+
+  private void assertDatedRightly(String text, String what) {
+    long written = site.authority().machine().wallMillis();
+    post(doctor, Content.of(text));
+    assertThat(held(nurse, text).writtenAtMillis()).as(what).isCloseTo(written, within(120_000L));
+  }
+}

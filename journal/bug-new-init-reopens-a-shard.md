@@ -51,3 +51,5 @@ On real processes, a new cluster with 40 messages was given one old backup. It c
 **Test.** `BackupAfterInitTest.aDiskOfTheOldShardGivesWayAndIsKept`, for either order of terms. It was not run before the fix, where only the finder's script failed.
 
 **Not covered.** One old disk, one new and one empty, all starting at once, are still ordered by term.
+The next independent check by a model gave two nodes their trial disks back as the third restarted. The third set the only good copy aside, in two runs of two, and readers were told of the missing entries.
+A majority decides, and nobody asks which lineage the witnesses know. That is not fixed, and has no test.

@@ -10,4 +10,4 @@
 
 **Test.** `ExampleBotsTest.seatingRefusesWhatMayBeMergedCells` and `seatingKnowsAWardInAnotherCase`, which were not run without the fix.
 
-**Cost.** A list with only some cells merged still reads as people who have no ward.
+**Cost.** A list with only some cells merged still reads as people who have no ward. A list that has someone with no ward, and no ward in two rows running, is now refused although it may be right, as the next check showed.

@@ -1,4 +1,4 @@
-# Five seeds that were traced and not fixed
+# Seeds that were not fixed
 
 **Found by** the simulation, among 8,510 fresh seeds. Any change of timing redraws them.
 
@@ -14,5 +14,11 @@ A change of leader had also had the first page sent five times. The send then en
 
 **8000633: the checker saw a leak, and there was none.** A rota removed someone from a role's conversation, and a restore cut that entry. She was back on the rota 14 s before the successor was founded, and stayed on it, so nobody repeated the removal.
 `Secrecy` looks for an entry that adds her again, and knows nothing of rotas. It was left as it is, so a seed like this one fails wrongly.
+
+On the released code, 1,998 of seeds 9000000 to 9001999 pass. Neither of the other two has a test of its own.
+
+**9001505** is like 8006170: a catch-up began 0.8 s after the relay had stopped altering that device's entries, and ended one entry short, just before further alarms.
+
+**9000398: two sends never ended.** The witness showed their author as removed, at an index past what a restored shard had kept. They were neither saved nor refused 160 s later. Why was not traced.
 
 **Cost.** None.

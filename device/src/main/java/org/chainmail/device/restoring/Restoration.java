@@ -209,12 +209,14 @@ public final class Restoration implements ActiveConversation.Restorer {
       examiner.examine(id, id);
       return;
     }
-    if (!OldChainExaminer.hasAllItCanGet(old) || old.outbox().endThoseThatStay()) {
+    if (!OldChainExaminer.hasAllItCanGet(old) || old.outbox().diversion().endThoseThatStay()) {
       return;
     }
     KnownSuccessor known = KnownSuccessor.of(id, store);
     if (known.successor().isPresent()) {
-      old.outbox().moveTo(conversations.review(known.successor().get()).outbox());
+      old.outbox()
+          .diversion()
+          .moveTo(conversations.review(known.successor().get()).outbox().diversion());
     } else if (lacksSuccessor(known) && preparing.add(id)) {
       // The relay may list one that was founded after an earlier restore.
       readiness.whenCaughtUp(
@@ -240,10 +242,10 @@ public final class Restoration implements ActiveConversation.Restorer {
     if (kept.filter(it -> Impasses.mayReplace(old.state, it)).isPresent()) {
       known.founding().ifPresent(own -> conversations.get(own).outbox().abandonFounding());
       tryToFound(old, !byHand(old, kept.get()).isEmpty(), Control.Predecessor.Terms.REPLACING);
-    } else if (old.isTurnedAway() && !old.outbox().endThoseThatStay()) {
-      old.outbox().refuseAll(Refusal.NOT_A_MEMBER);
+    } else if (old.isTurnedAway() && !old.outbox().diversion().endThoseThatStay()) {
+      old.outbox().diversion().refuseAll(Refusal.NOT_A_MEMBER);
     } else {
-      old.outbox().dropEmptySends();
+      old.outbox().diversion().dropEmptySends();
     }
   }
 
@@ -333,8 +335,8 @@ public final class Restoration implements ActiveConversation.Restorer {
     boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
     boolean wanted = terms == Control.Predecessor.Terms.REPLACING || lacksSuccessor(known);
     if (wanted && (removed || continued || Continuations.of(view, store).isPresent())) {
-      if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().endThoseThatStay()) {
-        old.outbox().refuseAll(removed ? Refusal.NOT_A_MEMBER : Refusal.CONTINUED);
+      if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().diversion().endThoseThatStay()) {
+        old.outbox().diversion().refuseAll(removed ? Refusal.NOT_A_MEMBER : Refusal.CONTINUED);
       }
       return;
     }

@@ -12,10 +12,8 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
-import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
-import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.OldChain;
@@ -23,9 +21,7 @@ import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
-import org.chainmail.device.keys.Titles;
 import org.chainmail.device.receiving.Crossings;
-import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
@@ -63,11 +59,8 @@ public final class Outbox {
     boolean hasFiles(List<Hash> chunks);
   }
 
-  /** A node may hear of a new shard a little later than the others. */
-  private static final long NEW_SHARD_MILLIS = 3000;
-
   /** A send that waits for another part of the ward looks again, so that no part need wake it. */
-  private static final long OTHER_PARTS_MILLIS = 500;
+  static final long OTHER_PARTS_MILLIS = 500;
 
   private final ConversationState state;
   private final Gap gap;
@@ -81,6 +74,9 @@ public final class Outbox {
   private final RunWindow window;
   private final Task task;
   private final SendOutcomes outcomes;
+  private final PendingFounding founding;
+  private final TitleCheck titles;
+  private final OutsiderCheck outsider;
   private @Nullable Sealer sealer;
   private @Nullable Flight flight;
 
@@ -91,8 +87,6 @@ public final class Outbox {
   private @Nullable SendId firstAtLastPoll;
   private boolean mustReview;
   private long nextExpiryMillis = Long.MAX_VALUE;
-  private long shardMissedAtMillis = Long.MAX_VALUE;
-  private long membershipCheck;
   private long launchedSeq;
   private boolean busy;
 
@@ -114,6 +108,9 @@ public final class Outbox {
     window = services.window();
     task = state.task(this::flush);
     outcomes = new SendOutcomes(state, task, events, services);
+    founding = new PendingFounding(state, task, outcomes, this::endFlight);
+    titles = new TitleCheck(state, gap, task, outcomes);
+    outsider = new OutsiderCheck(state, gap, task, outcomes, events);
   }
 
   private Sealer sealer() {
@@ -242,7 +239,7 @@ public final class Outbox {
       flight.onRejected(rejected);
       task.soon();
       if (flight.cameSecond()) {
-        giveUpFounding(Refusal.STARTED_TWICE);
+        founding.giveUp(Refusal.STARTED_TWICE);
       } else if (flight.isOverBudget()
           && !flight.run.sends.isEmpty()
           && isPost(flight.run.sends.getFirst())) {
@@ -306,7 +303,11 @@ public final class Outbox {
             || !carriesOnlyLiveSends(flight.run))) {
       flight = null;
     }
-    if (isShardMissing() || hasLostToRival()) {
+    if (founding.isShardMissing()) {
+      busy = true;
+      return;
+    }
+    if (isFrozen() && founding.hasLostToRival()) {
       return;
     }
     if (flight == null || mustReview || !isStillWanted(flight.run)) {
@@ -316,7 +317,7 @@ public final class Outbox {
         return;
       }
       if (state.isRestored()) {
-        divert(sends);
+        reviewRestored(sends);
         return;
       }
       if (state.view().standing().isForked()) {
@@ -335,107 +336,56 @@ public final class Outbox {
     if (flight != null) {
       flight.transmitIfDue();
     }
-    if (nextExpiryMillis != Long.MAX_VALUE) {
-      task.in(nextExpiryMillis - steps.wallMillis());
-    }
-    busy = true;
-  }
-
-  /** A node that lies can have a conversation founded in a shard that does not exist. */
-  private boolean isShardMissing() {
-    if (!state.relay().lacksShard(state.id().shard())
-        || pending().stream().noneMatch(SendOutcomes::isFounding)) {
-      shardMissedAtMillis = Long.MAX_VALUE;
-      return false;
-    }
-    shardMissedAtMillis = Math.min(shardMissedAtMillis, steps.nowMillis());
-    if (steps.nowMillis() < shardMissedAtMillis + NEW_SHARD_MILLIS) {
-      task.at(shardMissedAtMillis + NEW_SHARD_MILLIS);
-    } else {
-      giveUpFounding(Refusal.NO_SUCH_SHARD);
-    }
-    busy = true;
-    return true;
-  }
-
-  /** Two admins may continue a conversation at once. The relay takes the first. */
-  private boolean hasLostToRival() {
-    if (!isFrozen()
-        || pending().isEmpty()
-        || !(pending().getFirst().intent() instanceof Outgoing.Change(Control.Found found))) {
-      return false;
-    }
-    task.in(OTHER_PARTS_MILLIS);
-    boolean lost = Continuations.hasRival(state.id(), found, store);
-    if (lost) {
-      outcomes.refuse(pending().getFirst(), Refusal.CONTINUED);
-      flight = null;
-      window.onEnded(state.id(), steps.nowMillis());
-    }
-    return lost;
+    stayBusy();
   }
 
   /** Nothing more can land here, so sends only wait, or expire, until they can move on. */
-  private void divert(List<Outgoing> sends) {
-    flight = null;
+  private void reviewRestored(List<Outgoing> sends) {
+    endFlight();
     sealer = null;
-    window.onEnded(state.id(), steps.nowMillis());
     if (stopAny(sends) || sends.isEmpty()) {
       task.soon();
     } else if (SendOutcomes.isFounding(sends.getFirst())) {
-      abandonFounding();
+      founding.abandon();
     } else if (!state.readsAll() && !state.view().chain().isEmpty()) {
       refuseOutsider();
-    } else if (adopted || outcomes.hasTicket(sends.getFirst().id())) {
-      task.in(OTHER_PARTS_MILLIS);
-      if (!awaitsOlderSends()) {
-        events.carryOn();
-      }
+    } else if (drives(sends.getFirst())) {
+      diversion().inTurn(events::carryOn);
     }
+    stayBusy();
+  }
+
+  private void stayBusy() {
     if (nextExpiryMillis != Long.MAX_VALUE) {
       task.in(nextExpiryMillis - steps.wallMillis());
     }
     busy = true;
-  }
-
-  /** For a restored conversation, once nothing more is being handed back. False if none ended. */
-  public boolean endThoseThatStay() {
-    boolean any = outcomes.endThoseThatStay();
-    adopted |= any;
-    return any;
-  }
-
-  /** For those of a restored conversation that never left, if it has no successor to take them. */
-  public void refuseAll(Refusal why) {
-    outcomes.refuseAll(why, _ -> true);
-    task.soon();
-  }
-
-  /** For a restored conversation: ends those that the device queued only to have a successor. */
-  public void dropEmptySends() {
-    outcomes.refuseAll(Refusal.RESTORED, Outgoing::isEmpty);
-    task.soon();
-  }
-
-  /** Hands every pending send, in order, to the outbox of this conversation's successor. */
-  public void moveTo(Outbox next) {
-    outcomes.moveAllTo(next.outcomes);
-    next.mustReview = true;
-    next.adopt();
-    task.soon();
   }
 
   /** For a founding that can never land, since its shard is closed or has taken a rival's. */
   public void abandonFounding() {
-    if (pending().stream().anyMatch(SendOutcomes::isFounding)) {
-      giveUpFounding(Refusal.RESTORED);
-    }
+    founding.abandon();
   }
 
-  private void giveUpFounding(Refusal why) {
+  /** What becomes of the sends once the conversation has been restored. */
+  public Diversion diversion() {
+    return new Diversion(state, task, outcomes, this);
+  }
+
+  /** Takes on sends that have moved here from an earlier part. */
+  void onMovedIn() {
+    mustReview = true;
+    adopt();
+  }
+
+  /** Whether this process is the one to move the send along. */
+  private boolean drives(Outgoing first) {
+    return adopted || outcomes.hasTicket(first.id());
+  }
+
+  private void endFlight() {
     flight = null;
     window.onEnded(state.id(), steps.nowMillis());
-    outcomes.onFoundingLost(why);
   }
 
   private void rest() {
@@ -443,7 +393,7 @@ public final class Outbox {
     sealer = null;
     adopted = false;
     waiters.setSending(false);
-    membershipCheck = 0;
+    outsider.reset();
     nextExpiryMillis = Long.MAX_VALUE;
     busy = outcomes.hasTickets() || awaitsOwnEpoch();
   }
@@ -492,8 +442,8 @@ public final class Outbox {
 
   private void review(List<Outgoing> sends) {
     mustReview = false;
-    boolean founding = !sends.isEmpty() && SendOutcomes.isFounding(sends.getFirst());
-    boolean drives = adopted || sends.isEmpty() || outcomes.hasTicket(sends.getFirst().id());
+    boolean founds = !sends.isEmpty() && SendOutcomes.isFounding(sends.getFirst());
+    boolean drives = sends.isEmpty() || drives(sends.getFirst());
     waiters.setSending(drives && state.view().isTrusted());
     if (stopAny(sends)) {
       mustReview = true;
@@ -505,18 +455,18 @@ public final class Outbox {
         && !(carriesOnlyLiveSends(flight.run) && flight.run.fits(state.view().chain()))) {
       flight = null;
     }
-    if (!founding && !state.isMember()) {
+    if (!founds && !state.isMember()) {
       refuseOutsider();
     } else if (flight == null
         && drives
         && gap.maySeal()
-        && !awaitsOlderSends()
-        && !awaitsTitle(sends)
+        && !diversion().awaitsOlderSends()
+        && !titles.holdsUp(sends)
         && !gap.isClosed() // A send that left for a closed shard could never move to the successor.
         && events.isFoundingWitnessed()
         && isListFreshFor(inTurn(sends))
         && window.admits(state.id(), steps.nowMillis())) {
-      membershipCheck = 0;
+      outsider.reset();
       List<Outgoing> ready = untilMissingFile(inTurn(sends));
       if (sends.isEmpty() || !ready.isEmpty()) {
         launch(sealer().seal(ready));
@@ -542,45 +492,7 @@ public final class Outbox {
 
   /** The send, which was queued in this step, goes only if the conversation has that title. */
   public void requireTitle(SendId id, String title) {
-    Outgoing send = store.outgoing(id);
-    if (send != null && send.isPending() && !(knowsTitle() && hasTitle(title))) {
-      TitleCheck.require(send, title, store);
-    }
-  }
-
-  private boolean knowsTitle() {
-    return gap.isCurrent() && !gap.isClosed() && !state.isRestored() && !Titles.isLocked(state);
-  }
-
-  private boolean hasTitle(String title) {
-    return state.view().title().equals(title);
-  }
-
-  private boolean awaitsTitle(List<Outgoing> sends) {
-    boolean stopped = false;
-    for (Outgoing send : sends) {
-      String title = TitleCheck.dueFor(send, store).orElse(null);
-      if (title != null && !knowsTitle()) {
-        task.in(OTHER_PARTS_MILLIS);
-        return true;
-      }
-      if (title != null && !hasTitle(title)) {
-        stopped |= outcomes.stop(send, Refusal.RENAMED);
-      }
-    }
-    if (stopped) {
-      task.soon();
-    }
-    return stopped;
-  }
-
-  /** None may overtake those that have yet to move here after a restore. */
-  private boolean awaitsOlderSends() {
-    boolean awaits = state.followsPendingSends();
-    if (awaits) {
-      task.in(OTHER_PARTS_MILLIS);
-    }
-    return awaits;
+    titles.require(id, title);
   }
 
   /**
@@ -645,34 +557,9 @@ public final class Outbox {
                     && send.stopReason() == null);
   }
 
-  /** What was signed before a removal can never land. But the user may have been added since. */
   private void refuseOutsider() {
     sealer = null;
-    if (membershipCheck == 0) {
-      membershipCheck = gap.refresh();
-    } else if (events.mayBeSeatedLater()) {
-      task.in(OTHER_PARTS_MILLIS);
-    } else if (gap.isAnswered(membershipCheck) && gap.isLevel()) {
-      outcomes.refuseAll(whyOut(), _ -> true);
-    } else if (gap.isAnswered(membershipCheck) && gap.isCurrent() && state.isRestored()) {
-      awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()));
-    }
-  }
-
-  /** The witness shows entries that may add the user again, and may never be handed back. */
-  private void awaitLostAddition(Standing.Owed owed) {
-    long leftMillis = owed.sinceMillis() + Intake.OVERDUE_MILLIS - steps.wallMillis();
-    if (leftMillis > 0) {
-      task.in(leftMillis);
-    } else {
-      var _ = endThoseThatStay();
-      refuseAll(whyOut());
-    }
-  }
-
-  private Refusal whyOut() {
-    boolean revoked = state.view().access().revoked().contains(state.device());
-    return revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER;
+    outsider.refuseOnceSure(diversion());
   }
 
   private void launch(@Nullable Run run) {

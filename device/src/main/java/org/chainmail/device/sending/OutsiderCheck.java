@@ -1,0 +1,66 @@
+package org.chainmail.device.sending;
+
+import java.util.Objects;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.store.Standing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.step.Task;
+
+/**
+ * Refuses the sends of someone who is no member, once it is sure that they have not been added
+ * since.
+ */
+final class OutsiderCheck {
+  private final ConversationState state;
+  private final Gap gap;
+  private final Task task;
+  private final SendOutcomes outcomes;
+  private final Outbox.Events events;
+
+  /** Of the question to the relay, or 0 before it is asked. */
+  private long ticket;
+
+  OutsiderCheck(
+      ConversationState state, Gap gap, Task task, SendOutcomes outcomes, Outbox.Events events) {
+    this.state = state;
+    this.gap = gap;
+    this.task = task;
+    this.outcomes = outcomes;
+    this.events = events;
+  }
+
+  void reset() {
+    ticket = 0;
+  }
+
+  /** What was signed before a removal can never land. */
+  void refuseOnceSure(Diversion diversion) {
+    if (ticket == 0) {
+      ticket = gap.refresh();
+    } else if (events.mayBeSeatedLater()) {
+      task.in(Outbox.OTHER_PARTS_MILLIS);
+    } else if (gap.isAnswered(ticket) && gap.isLevel()) {
+      outcomes.refuseAll(whyOut(), _ -> true);
+    } else if (gap.isAnswered(ticket) && gap.isCurrent() && state.isRestored()) {
+      awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()), diversion);
+    }
+  }
+
+  /** The witness shows entries that may add the user again, and may never be handed back. */
+  private void awaitLostAddition(Standing.Owed owed, Diversion diversion) {
+    long leftMillis = owed.sinceMillis() + Intake.OVERDUE_MILLIS - state.steps().wallMillis();
+    if (leftMillis > 0) {
+      task.in(leftMillis);
+    } else {
+      var _ = diversion.endThoseThatStay();
+      diversion.refuseAll(whyOut());
+    }
+  }
+
+  private Refusal whyOut() {
+    boolean revoked = state.view().access().revoked().contains(state.device());
+    return revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER;
+  }
+}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.chainmail</groupId>
     <artifactId>chainmail</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>chainmail-page</artifactId>
   <dependencies>

@@ -4,7 +4,7 @@ import { redraw } from "./state.js";
 import { newestPart } from "./wards.js";
 
 /** @param {string} conversation @param {Row} row @returns {Excerpt} */
-export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, unsure, stopped }) => ({
+export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, cautions }) => ({
   conversation,
   index,
   sender,
@@ -12,8 +12,7 @@ export const excerptOf = (conversation, { index, sender, at, text, file, current
   text: text || (file?.name ?? ""),
   current,
   disowned,
-  unsure,
-  stopped,
+  doubts: cautions.flatMap(({ brief }) => brief ?? []),
 });
 
 /** @param {Draft} draft */

@@ -5,13 +5,20 @@ import * as api from "./api.js";
 import { redraw } from "./state.js";
 import { newestPart } from "./wards.js";
 
-/** @typedef {Pick<Excerpt, "current" | "disowned" | "unsure" | "stopped">} Marks */
+/** @typedef {Pick<Excerpt, "current" | "disowned" | "doubts">} Marks */
 
 /** How often each conversation has changed. @type {Map<string, number>} */
 const changes = new Map();
 
 /** @type {WeakMap<object, { asOf: number, asking: boolean, marks?: Marks }>} */
 const known = new WeakMap();
+
+/** A draft that an earlier release kept quotes with no `doubts`. @param {Marks} marks @returns {Marks} */
+const unchecked = ({ current, disowned, doubts = [] }) => ({
+  current,
+  disowned,
+  doubts: [...new Set([...doubts, "May have been corrected."])],
+});
 
 /** @param {string} id */
 export function onChanged(id) {
@@ -34,8 +41,8 @@ export function upToDate(quote) {
       .conversation(quote.conversation)
       .excerpt(quote.index)
       .then(
-        ({ current, disowned, unsure, stopped }) => ({ current, disowned, unsure, stopped }),
-        () => ({ ...quote, ...entry.marks, unsure: true }),
+        ({ current, disowned, doubts }) => ({ current, disowned, doubts }),
+        () => unchecked({ ...quote, ...entry.marks }),
       )
       .then((marks) => {
         Object.assign(entry, { marks, asking: false });

@@ -56,10 +56,8 @@ interface Excerpt {
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
   disowned: boolean;
-  /** Whether a version that this device lacks may stand in its place. */
-  unsure: boolean;
-  /** Why its sender did not expect it to land. */
-  stopped?: "cancelled" | "expired";
+  /** Other reasons not to act on it as it stands, each a short sentence. */
+  doubts: string[];
 }
 
 /** What I last wrote of a message of mine, saved or not. */
@@ -220,10 +218,20 @@ interface Citation {
   original?: Excerpt;
 }
 
+/** What a reader must know of a message besides its words. Caution.java has them all. */
+interface Caution {
+  /** Such as "feed" or "escalated", which are drawn in places of their own. */
+  kind?: string;
+  /** For under the message. A number in braces is a time. */
+  note?: string;
+  /** For ahead of a quotation of it. */
+  brief?: string;
+}
+
 interface Row {
   index: number;
   hash: string;
-  kind: "message" | "notice" | "locked" | "unreadable" | "erased";
+  kind: "message" | "notice" | "locked" | "unreadable" | "unknown-form" | "erased";
   sender: Person;
   text: string;
   at: number;
@@ -232,8 +240,6 @@ interface Row {
   cites?: Citation;
   /** What it replies to, if it corrects a reply. */
   answers?: Citation;
-  /** Whether a version that this device lacks may stand in its place. */
-  unsure: boolean;
   /** How many messages its author had not seen (0 if not known), and the last few of them. */
   crossed?: { count: number; atLeast?: boolean; latest: Excerpt[] };
   /** Its one current version, if it has been corrected. */
@@ -245,20 +251,13 @@ interface Row {
   removed: Person[];
   /** It came from a revoked device after its cut-off, or from someone whom only such a device let in. */
   disowned: boolean;
-  /** It came from a program that reads nothing. */
-  feed: boolean;
   /** Whether its file is also that of its current version. */
   fileStands: boolean;
   /** Whether I have yet to acknowledge it. */
   owed: boolean;
-  /** If its sender's clock disagrees with its arrival at this device. */
-  timing?: { kind: "late" | "ahead"; arrivedAt: number };
-  /** Why its sender did not expect it to land. */
-  stopped?: "cancelled" | "expired";
-  /** Whether it has gone on from a role's holder to the backup. */
-  escalated: boolean;
-  /** Whether it was handed back only after the ward had gone on from a restore. */
-  returnedLate: boolean;
+  /** When it reached this device, if its sender's clock disagrees with that. */
+  arrivedAt?: number;
+  cautions: Caution[];
 }
 
 /** The rows among the entries `from` to `through`. Some entries, such as key changes, make none. */

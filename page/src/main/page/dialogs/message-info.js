@@ -29,9 +29,9 @@ export function messageInfo(open, index) {
               ? html`<dt>Written</dt>
                   <dd>${dated(row.at)}, by the sender's clock</dd>
                   ${
-                    row.timing
+                    row.arrivedAt
                       ? html`<dt>Arrived</dt>
-                          <dd>${dated(row.timing.arrivedAt)}</dd>`
+                          <dd>${dated(row.arrivedAt)}</dd>`
                       : nothing
                   }`
               : nothing

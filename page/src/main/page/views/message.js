@@ -15,6 +15,7 @@ import { directed, linked } from "./text.js";
 const PLACEHOLDERS = {
   locked: "Waiting for the key to this message",
   unreadable: "This message cannot be read. Ask its sender to send it again.",
+  "unknown-form": "This version of Chainmail cannot read this message.",
   erased: "This message was erased by an admin.",
   notice: "",
 };
@@ -44,7 +45,7 @@ export function message(open, row, look) {
           ${row.urgent ? acknowledgements(open, row, look) : nothing} ${footer(open, row, look)}
           ${actions(open, row)}
         </div>
-        ${untimely(row)} ${row.crossed ? crossed(row.sender, row.crossed, look) : nothing}
+        ${cautions(row)} ${row.crossed ? crossed(row.sender, row.crossed, look) : nothing}
       </div>
     </article>
   `;
@@ -52,6 +53,9 @@ export function message(open, row, look) {
 
 /** @param {string} text */
 export const words = (text) => (text ? html`<p class="text">${linked(text)}</p>` : nothing);
+
+/** @param {Row} row @param {string} kind */
+const has = (row, kind) => row.cautions.some((caution) => caution.kind === kind);
 
 export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} Urgent</p>`;
 
@@ -84,21 +88,13 @@ function citation(open, { kind, index, beforeRestore, original }) {
 }
 
 /** @param {Row} row */
-function untimely({ sender, timing, stopped, returnedLate, unsure }) {
-  const notes = [
-    unsure && "This may have been corrected. Messages that could replace it cannot be read here yet.",
-    stopped === "cancelled" &&
-      `${isMe(sender) ? "You" : "Its sender"} cancelled this, but too late. Check that it applies.`,
-    stopped === "expired" && "Its sender cannot tell that this went in time. Check that it applies.",
-    returnedLate &&
-      "This was missing for a while after the restore. Later messages may have been written without it.",
-    timing?.kind === "late" &&
-      `Arrived late, or its sender's clock is slow: it got here ${moment(timing.arrivedAt)}.`,
-    timing?.kind === "ahead" && "Its time is wrong: the clock that dated it was ahead.",
-  ].filter(Boolean);
+function cautions(row) {
+  const notes = row.cautions.flatMap(
+    ({ note }) => note?.replace(/\{(\d+)\}/g, (_, at) => moment(Number(at))) ?? [],
+  );
   if (notes.length === 0) return nothing;
-  return html`<div class="untimely" role="note">
-    ${notes.map((note) => html`<p>${icon("clock")}${note}</p>`)}
+  return html`<div class="cautions" role="note">
+    ${notes.map((note) => html`<p>${icon("alarm")}${note}</p>`)}
   </div>`;
 }
 
@@ -159,7 +155,8 @@ function acknowledge({ api, sight }, index, { target }) {
 }
 
 /** Green only when everyone who was asked has answered. @param {Row} row */
-function tally({ acknowledgements, outstanding, departed, removed, current, escalated }) {
+function tally(row) {
+  const { acknowledgements, outstanding, departed, removed, current } = row;
   const signers = names(acknowledgements.map(({ sender }) => sender));
   const signed = acknowledgements.length;
   const silent = outstanding.length + departed.length + removed.length;
@@ -173,7 +170,7 @@ function tally({ acknowledgements, outstanding, departed, removed, current, esca
     <b
       >${signed > 0 ? `${signed} of ${signed + silent} acknowledged.` : "Nobody has acknowledged this yet."}</b
     >
-    ${escalated ? "It has gone on to the backup." : nothing}
+    ${has(row, "escalated") ? "It has gone on to the backup." : nothing}
     ${outstanding.length > 0 ? `Waiting for ${names(outstanding)}.` : nothing}
     ${departed.length > 0 ? `${names(departed)} left without acknowledging.` : nothing}
     ${removed.length > 0 ? `${names(removed)} ${removed.length > 1 || removed.some(isMe) ? "were" : "was"} removed without acknowledging.` : nothing}
@@ -189,7 +186,7 @@ function footer(open, row, { disputed, continues }) {
   const author = continues && !open.summary.direct ? `${nameOf(row.sender)} · ` : "";
   if (!isMe(row.sender))
     return html`<footer>
-      ${row.feed ? "From a feed that reads no replies · " : ""}${author}${when}#${row.index}
+      ${has(row, "feed") ? "From a feed that reads no replies · " : ""}${author}${when}#${row.index}
     </footer>`;
   const readers = open.readers.of(row);
   const who = readers.length === 1 ? names(readers) : readers.length;

@@ -7,8 +7,6 @@ import { directed } from "./text.js";
 export const disownment = () =>
   html`<b class="disownment">From a revoked device: do not act on it.</b>`;
 
-const STOPPED = { cancelled: "Its sender cancelled this, but too late.", expired: "It may have gone late." };
-
 /** @typedef {{ text: string } & Partial<import("../quotes.js").Marks>} Quoted */
 
 /** @param {Quoted} excerpt @param {unknown} [words] its text, drawn otherwise */
@@ -21,8 +19,7 @@ export function quoted(excerpt, words = directed(excerpt.text)) {
 }
 
 /** Ahead of the words, where a narrow line cannot cut them off. @param {Quoted} excerpt */
-function doubts({ stopped, unsure }) {
-  const notes = [stopped && STOPPED[stopped], unsure && "May have been corrected."].filter(Boolean);
+function doubts({ doubts: notes = [] }) {
   return notes.length > 0 ? html`<b>${notes.join(" ")}</b> ` : nothing;
 }
 

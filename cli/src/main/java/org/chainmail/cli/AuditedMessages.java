@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Caveats;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
@@ -49,20 +49,21 @@ final class AuditedMessages {
     private final Set<ConversationId> parts = new LinkedHashSet<>();
 
     /** Each may be a correction of all that its author wrote before. */
-    private final Map<UserId, Row> lastUndisclosed = new HashMap<>();
+    private final Map<UserId, Row> lastIllegible = new HashMap<>();
 
     void add(Head head, Entry entry, Disclosure disclosure) {
       parts.add(entry.header().conversation());
-      if (entry.header().kind() == Kind.MESSAGE && isUndisclosed(entry, disclosure)) {
-        lastUndisclosed.put(entry.sender().subject(), new Row(head, entry, disclosure));
+      if (entry.header().kind() != Kind.MESSAGE) {
+        return;
       }
-      if (entry.header().kind() == Kind.MESSAGE
-          && citationIn(MessageBody.open(disclosure, entry))
-              .filter(
-                  it ->
-                      it.kind() != Citation.Kind.REPLY
-                          && it.kind() != Citation.Kind.ACKNOWLEDGEMENT)
-              .isPresent()) {
+      Optional<Letter> letter = MessageBody.open(disclosure, entry);
+      if (letter.map(it -> Content.isOfUnknownForm(it.payload())).orElse(!entry.isErased())) {
+        lastIllegible.put(entry.sender().subject(), new Row(head, entry, disclosure));
+      }
+      if (citationIn(letter)
+          .filter(
+              it -> it.kind() != Citation.Kind.REPLY && it.kind() != Citation.Kind.ACKNOWLEDGEMENT)
+          .isPresent()) {
         bearingOnEarlier.add(new Row(head, entry, disclosure));
       }
     }
@@ -97,7 +98,7 @@ final class AuditedMessages {
                 List.copyOf(survey.parts), cited -> Optional.ofNullable(later.get(cited.hash()))),
             _ -> Optional.empty());
     later.values().forEach(annotations::add);
-    survey.lastUndisclosed.values().forEach(row -> annotations.add(message(row)));
+    survey.lastIllegible.values().forEach(row -> annotations.add(message(row)));
   }
 
   private static boolean isUndisclosed(Entry entry, Disclosure disclosure) {
@@ -134,25 +135,28 @@ final class AuditedMessages {
                     .orElse(null))
             .put("disowned", message.disowned())
             .put("proved", text.isPresent() && !hearsay && !message.disowned());
-    later
-        .map(Extent.Correction::part)
-        .orElseGet(
-            () ->
-                standing
-                    .map(Message::conversation)
-                    .filter(part -> !part.equals(message.conversation())))
-        .ifPresent(part -> fields.put("corrected_in", part));
-    List<String> caveats = new ArrayList<>(Caveats.of(message, annotations, Wording::time));
-    caveats.remove(Caveats.MAY_BE_CORRECTED);
+    later.flatMap(Extent.Correction::part).ifPresent(part -> fields.put("corrected_in", part));
+    List<Caution> cautions = new ArrayList<>(Caution.allOf(message, annotations));
+    cautions.remove(Caution.Plain.MAY_BE_CORRECTED);
     if (isUnsure) {
-      fields.put("may_be_corrected", true);
-      caveats.add(Caveats.MAY_BE_CORRECTED);
+      cautions.add(Caution.Plain.MAY_BE_CORRECTED);
+    }
+    List<String> caveats = new ArrayList<>();
+    for (Caution caution : cautions) {
+      caveats.add(caution.phrase(Wording::time));
+      if (later.isEmpty() || !(caution instanceof Caution.Corrected)) {
+        caution.fields().forEach(fields::put);
+      }
     }
     later.map(this::corrected).ifPresent(it -> caveats.add(it + ON_THE_EXPORTERS_WORD));
-    Optional<Citation.Kind> provedStop = annotations.stopOf(message);
-    Optional<Citation.Kind> listedStop = listedStop(message).filter(_ -> provedStop.isEmpty());
-    listedStop.ifPresent(stop -> caveats.add(Caveats.stopped(stop) + ON_THE_EXPORTERS_WORD));
-    provedStop.or(() -> listedStop).ifPresent(stop -> fields.put("despite", Wording.name(stop)));
+    listedStop(message)
+        .filter(_ -> annotations.stopOf(message).isEmpty())
+        .map(Caution.Stopped::new)
+        .ifPresent(
+            stopped -> {
+              caveats.add(stopped.phrase(Wording::time) + ON_THE_EXPORTERS_WORD);
+              stopped.fields().forEach(fields::put);
+            });
     return new Line(
         message.author()
             + (hearsay ? " (on the exporter's word)" : "")
@@ -165,7 +169,7 @@ final class AuditedMessages {
     if (later.part().isEmpty() && later.by() > extent.orElseThrow().last().earlier().index()) {
       return "CORRECTED after these dates, in #" + later.by();
     }
-    return Caveats.corrected(later.by(), later.part());
+    return new Caution.Corrected(later.by(), later.part()).phrase(Wording::time);
   }
 
   private Optional<Citation.Kind> listedStop(Message message) {

@@ -10,6 +10,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -91,49 +92,14 @@ final class MessageLines {
         line.put("departed", answers.departed());
       }
     }
-    annotations
-        .successorOf(message)
-        .map(Message::conversation)
-        .filter(part -> !part.equals(message.conversation()))
-        .ifPresent(part -> line.put("corrected_in", part));
-    if (annotations.mayBeCorrected(message)) {
-      line.put("may_be_corrected", true);
-    }
-    Optional<Citation> question =
-        message.content().flatMap(Content::version).flatMap(Version::answers);
-    question.ifPresent(cited -> line.put("replies_to", cited.index()));
-    question
-        .flatMap(annotations::whereElse)
-        .ifPresent(where -> line.put("replies_in", where.part().orElse(null)));
     message
         .content()
-        .flatMap(Content::cites)
-        .flatMap(annotations::whereElse)
-        .ifPresent(where -> line.put("cites_in", where.part().orElse(null)));
-    if (annotations.isEscalated(message)) {
-      line.put("escalated", true);
-    }
-    if (message.timing() != Message.Timing.ON_TIME) {
-      line.put("timing", Wording.name(message.timing()))
-          .put("written", Instant.ofEpochMilli(message.atMillis()))
-          .put("arrived", Instant.ofEpochMilli(message.arrivedAtMillis()));
-    }
-    annotations.stopOf(message).ifPresent(stop -> line.put("despite", Wording.name(stop)));
-    message.overtakenBy().ifPresent(later -> line.put("overtaken_by", later));
-    if (annotations.returnedLate(message)) {
-      line.put("returned_late", true);
-    }
-    if (message.disowned()) {
-      line.put("disowned", true);
-    }
-    if (message.isFromFeed()) {
-      line.put("feed", true);
-    }
+        .flatMap(Content::version)
+        .flatMap(Version::answers)
+        .ifPresent(cited -> line.put("replies_to", cited.index()));
     if (message.legibility() != Message.Legibility.READABLE) {
       line.put("unreadable", Wording.name(message.legibility()));
     }
-    if (message.overstated()) {
-      line.put("overstated", true);
-    }
+    Caution.allOf(message, annotations).forEach(caution -> caution.fields().forEach(line::put));
   }
 }

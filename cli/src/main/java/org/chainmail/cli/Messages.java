@@ -15,6 +15,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
@@ -90,11 +91,7 @@ final class Messages {
     boolean _ = !device.isOnline() || action.catchesUp(part);
     Annotations annotations =
         new Reading(device, part).annotationsSince(message.index(), part.summary().get());
-    boolean stands =
-        !message.disowned()
-            && annotations.successorOf(message).isEmpty()
-            && !annotations.mayBeCorrected(message)
-            && annotations.stopOf(message).isEmpty();
+    boolean stands = Caution.doubtsAbout(message, annotations).isEmpty();
     return Caveats.of(message, annotations, Wording::time).stream()
         .filter(_ -> !stands)
         .map(caveat -> "#%d: %s.".formatted(message.index(), caveat))

@@ -11,7 +11,7 @@ import org.chainmail.protocol.UserId;
 /**
  * A message whose signature, link and rules have been verified.
  *
- * @param letter what it says, if it is {@link Legibility#READABLE}
+ * @param letter what it says, if this device could decrypt it
  * @param crossed whether someone else's message came before it that its author had not seen
  * @param overstated whether its author claimed to have seen more than their device had verified
  * @param miscorrects whether it claims to correct what is not an earlier message of its author
@@ -47,6 +47,8 @@ public record Message(
     AWAITING_KEY,
     /** Its sender posted something that does not decrypt. */
     UNREADABLE,
+    /** It is a post that this release cannot read. A later one may. */
+    UNKNOWN_FORM,
     /** An admin ordered its body erased. */
     ERASED
   }
@@ -58,6 +60,12 @@ public record Message(
     LATE,
     /** It arrived before its time of writing, so its sender's clock is fast. */
     AHEAD
+  }
+
+  public Message {
+    if (letter.filter(it -> Content.isOfUnknownForm(it.payload())).isPresent()) {
+      legibility = Legibility.UNKNOWN_FORM;
+    }
   }
 
   /** One that nothing overtook. */

@@ -2,6 +2,7 @@ package org.chainmail.page;
 
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.text.Legible;
@@ -33,8 +34,9 @@ record Excerpts(Annotations annotations, People people) {
         text,
         message.atMillis(),
         message.disowned(),
-        annotations.mayBeCorrected(message),
-        annotations.stopOf(message).map(Shown::word).orElse(null),
+        Caution.doubtsAbout(message, annotations).stream()
+            .flatMap(doubt -> doubt.brief().stream())
+            .toList(),
         current(message));
   }
 

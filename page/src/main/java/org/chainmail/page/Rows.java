@@ -13,6 +13,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
@@ -80,6 +81,7 @@ final class Rows {
                     .orElseGet(() -> bare(item, "unreadable", ""));
             case AWAITING_KEY -> bare(item, "locked", "");
             case UNREADABLE -> bare(item, "unreadable", "");
+            case UNKNOWN_FORM -> bare(item, "unknown-form", "");
             case ERASED -> bare(item, "erased", "");
           };
     };
@@ -105,7 +107,7 @@ final class Rows {
         text,
         0,
         item instanceof Message message && message.disowned(),
-        Shown.Body.NONE);
+        Shown.Body.withoutWords(item instanceof Message message ? cautions(message) : List.of()));
   }
 
   private Shown.Row readable(Message message, Content content) {
@@ -120,20 +122,14 @@ final class Rows {
             content.version().flatMap(Version::answers).map(it -> cited(it, message)).orElse(null),
             message.crossed() || message.overtakenBy().isPresent() ? crossing(message) : null,
             excerpts.current(message),
-            annotations.mayBeCorrected(message),
             answers.given().stream().map(excerpts::of).toList(),
             people.of(answers.outstanding()),
             people.of(
                 answers.departed().stream().filter(it -> !annotations.wasRemoved(it)).toList()),
             people.of(answers.departed().stream().filter(annotations::wasRemoved).toList()),
             answers.outstanding().contains(me),
-            message.isFromFeed(),
-            message.timing() == Message.Timing.ON_TIME
-                ? null
-                : new Shown.Timing(Shown.word(message.timing()), message.arrivedAtMillis()),
-            annotations.stopOf(message).map(Shown::word).orElse(null),
-            annotations.isEscalated(message),
-            annotations.returnedLate(message));
+            message.timing() == Message.Timing.ON_TIME ? null : message.arrivedAtMillis(),
+            cautions(message));
     return new Shown.Row(
         message.index(),
         message.hash().toString(),
@@ -143,6 +139,20 @@ final class Rows {
         message.atMillis(),
         message.disowned(),
         body);
+  }
+
+  private List<Shown.Caution> cautions(Message message) {
+    boolean isOwn = message.author().equals(me);
+    return Caution.allOf(message, excerpts.annotations()).stream()
+        .filter(caution -> !(caution instanceof Caution.Drawn))
+        .map(
+            caution ->
+                new Shown.Caution(
+                    caution instanceof Caution.Plain plain ? Shown.word(plain) : null,
+                    // Only the page knows its time zone.
+                    caution.note(millis -> "{" + millis + "}", isOwn).orElse(null),
+                    caution.brief().orElse(null)))
+        .toList();
   }
 
   private static boolean hasSameFile(Message correction, Content original) {

@@ -23,8 +23,7 @@ final class Shown {
       String text,
       long at,
       boolean disowned,
-      boolean unsure,
-      @Nullable String stopped,
+      List<String> doubts,
       @Nullable Excerpt current) {}
 
   record Latest(
@@ -118,7 +117,7 @@ final class Shown {
 
   record Crossing(int count, boolean atLeast, List<Excerpt> latest) {}
 
-  record Timing(String kind, long arrivedAt) {}
+  record Caution(@Nullable String kind, @Nullable String note, @Nullable String brief) {}
 
   record Body(
       boolean urgent,
@@ -128,21 +127,18 @@ final class Shown {
       @Nullable Citation answers,
       @Nullable Crossing crossed,
       @Nullable Excerpt current,
-      boolean unsure,
       List<Excerpt> acknowledgements,
       List<Person> outstanding,
       List<Person> departed,
       List<Person> removed,
       boolean owed,
-      boolean feed,
-      @Nullable Timing timing,
-      @Nullable String stopped,
-      boolean escalated,
-      boolean returnedLate) {
-    static final Body NONE =
-        new Body(
-            false, null, false, null, null, null, null, false, List.of(), List.of(), List.of(),
-            List.of(), false, false, null, null, false, false);
+      @Nullable Long arrivedAt,
+      List<Caution> cautions) {
+    static Body withoutWords(List<Caution> cautions) {
+      return new Body(
+          false, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
+          false, null, cautions);
+    }
   }
 
   record Row(

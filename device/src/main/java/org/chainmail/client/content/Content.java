@@ -73,6 +73,11 @@ public record Content(
     return payload.type().equals(TYPE) || payload.type().equals(TYPE_WITH_VERSION);
   }
 
+  /** Whether it is meant for people, unlike a program's own type, and yet cannot be read. */
+  public static boolean isOfUnknownForm(Payload payload) {
+    return payload.type().startsWith("post/") && in(payload).isEmpty();
+  }
+
   /** The correction in a payload, if it has yet to be given its place among its versions. */
   public static Optional<Content> draftIn(Payload payload) {
     return versionIn(payload).filter(it -> it.version.orElseThrow().isDraft());

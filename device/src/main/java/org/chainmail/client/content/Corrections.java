@@ -37,7 +37,7 @@ public final class Corrections {
   /** By author, the lines whose first version is not at hand. */
   private final Map<UserId, Set<VersionLine>> rootless = new HashMap<>();
 
-  /** By author, the last message that is erased or lacks its key, and so may be any correction. */
+  /** By author, the last message that cannot be read here, and so may be any correction. */
   private final Map<UserId, Place> lastIllegible = new HashMap<>();
 
   /** By a correction's place, how far its device had got. */
@@ -79,8 +79,7 @@ public final class Corrections {
 
   /** Whether it may be a correction that cannot be read here. */
   public static boolean isIllegible(Message message) {
-    return message.legibility() == Message.Legibility.AWAITING_KEY
-        || message.legibility() == Message.Legibility.ERASED;
+    return message.legibility() != Message.Legibility.READABLE;
   }
 
   private void link(Message message) {

@@ -262,6 +262,7 @@ public final class TranscriptParts implements Parts {
       case READABLE -> message.content().map(Content::describe).orElse("[not text]");
       case AWAITING_KEY -> "[this device has no key for it]";
       case UNREADABLE -> "[unreadable]";
+      case UNKNOWN_FORM -> "[in a form that this release cannot read]";
       case ERASED -> "[erased]";
     };
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.chainmail.client.Arrival;
 import org.chainmail.client.Letter;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.device.TestAuthority;
 import org.chainmail.device.content.RecentMessages;
@@ -51,6 +53,36 @@ class AnnotationsTest {
       assertThat(all.successorOf(last)).isEmpty();
       assertThat(all.predecessorOf(last)).contains(third);
     }
+  }
+
+  @Test
+  void whateverItsAuthorPostsThatCannotBeReadMayCorrectAnOrder() {
+    Message order = message(1, "doctor", Content.of("10 mg"));
+    byte[] correction = Content.of("5 mg").correcting(order).toPayload().bytes();
+    byte[] longer = Arrays.copyOf(correction, correction.length + 1);
+
+    assertThat(putsInDoubt(order, Optional.of(new Payload("post/2", longer)))).isTrue();
+    assertThat(putsInDoubt(order, Optional.of(new Payload("post/x", correction)))).isTrue();
+    assertThat(putsInDoubt(order, Optional.empty())).isTrue();
+    assertThat(putsInDoubt(order, Optional.of(new Payload("vitals", correction)))).isFalse();
+  }
+
+  private boolean putsInDoubt(Message order, Optional<Payload> payload) {
+    Annotations reader = fresh();
+    reader.add(
+        new Message(
+            order.conversation(),
+            2,
+            Hash.ZERO,
+            order.sender(),
+            payload.isPresent() ? Message.Legibility.READABLE : Message.Legibility.UNREADABLE,
+            payload.map(it -> new Letter(SendId.random(), NOW, 1, it)),
+            false,
+            false,
+            false,
+            false,
+            Optional.empty()));
+    return reader.mayBeCorrected(order);
   }
 
   @Test

@@ -73,7 +73,7 @@ class ReachedTest extends BrowserTest {
     doctor.device().conversation(ward).add(locum.device().user()).settled().join();
     assertThat(wanda.open("Ward 5").saved("give 5 mg").locator("footer"))
         .hasText(jarle.saved("give 5 mg").locator("footer").innerText());
-    assertThat(wanda.find(".untimely")).hasCount(0);
+    assertThat(wanda.find(".cautions")).hasCount(0);
     wanda.screenshot("added-later");
   }
 

@@ -183,7 +183,8 @@ class VersionsModelTest {
         JsonNode current = row.path("current");
         JsonNode standing = current.isObject() ? current : row;
         assertThat(row.get("text").asText()).isEqualTo(words(version));
-        if (standing.get("unsure").asBoolean()) {
+        JsonNode doubts = standing.get(current.isObject() ? "doubts" : "cautions");
+        if (doubts.toString().contains("May have been corrected")) {
           assertThat(mayLack).as("the page cannot tell of %s", words(version)).isTrue();
           continue;
         }

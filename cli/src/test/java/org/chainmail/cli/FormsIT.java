@@ -1,0 +1,93 @@
+package org.chainmail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.chainmail.client.Device;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a later release writes is never misread, wherever it is printed. */
+@Tag("release")
+class FormsIT {
+  @TempDir static Path folder;
+  private static Ward ward;
+
+  @BeforeAll
+  static void start() {
+    ward = new Ward(folder);
+    ward.up();
+    ward.enroll("doctor", "nurse");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    ward.close();
+  }
+
+  @Test
+  void aPostThatCannotBeReadPutsItsAuthorsOrdersInDoubt() throws IOException {
+    String chat = ward.create("doctor", "Bed 4", "nurse");
+    ward.as("doctor", "send", chat, "give 10 mg").succeeds();
+    post(chat, new Payload("vitals", new byte[] {9}));
+    assertThat(ward.as("nurse", "read", chat).succeeds().out()).doesNotContain("MAY");
+
+    post(chat, new Payload("post/9", new byte[] {9}));
+
+    assertThat(printouts(chat))
+        .allSatisfy(
+            text ->
+                assertThat(text)
+                    .containsSubsequence("MAY HAVE BEEN CORRECTED", "give 10 mg", "MAY BE URGENT"));
+    assertThat(listings(chat, 3))
+        .allSatisfy(
+            lines -> {
+              assertThat(lines.getFirst().path("may_be_corrected").asBoolean()).isTrue();
+              assertThat(lines.getLast().path("may_be_urgent").asBoolean()).isTrue();
+            });
+  }
+
+  private static void post(String chat, Payload payload) {
+    try (Device doctor = Device.at(ward.home("doctor")).open()) {
+      var send = doctor.conversation(ConversationId.parse(chat)).send(payload, SendOptions.DEFAULT);
+      assertThat(send.settled().join()).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  /** Of {@code read}, a transcript and {@code audit}. */
+  private static List<String> printouts(String chat) throws IOException {
+    ward.as("nurse", "export", chat, chat + ".txt", "--transcript").succeeds();
+    ward.as("nurse", "export", chat, chat, "--keys").succeeds();
+    return List.of(
+        ward.as("nurse", "read", chat).succeeds().out(),
+        Files.readString(folder.resolve(chat + ".txt")),
+        ward.onCluster("audit", chat, "--messages").succeeds().out());
+  }
+
+  /** Of {@code read}, {@code pipe} and {@code audit}, after {@link #printouts}. */
+  private static List<List<JsonNode>> listings(String chat, int messages) {
+    Typed pipe = ward.as("nurse", "pipe");
+    pipe.input(List.of("{\"op\":\"follow\",\"conversation\":\"" + chat + "\"}"));
+    await().atMost(Typed.PATIENCE).until(() -> messagesOf(pipe).size() == messages);
+    return List.of(
+        messagesOf(pipe.succeeds()),
+        ward.read("nurse", chat),
+        messagesOf(ward.onCluster("audit", chat, "--messages", "--json").succeeds()));
+  }
+
+  private static List<JsonNode> messagesOf(Typed command) {
+    return command.lines().stream().filter(line -> line.has("sender")).toList();
+  }
+}

@@ -7,6 +7,7 @@ import org.chainmail.client.Arrival;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.RecentAuthors;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.SealedMarks;
@@ -178,6 +179,7 @@ final class DeviceParts {
             self,
             steps,
             store,
+            new RecentAuthors(store),
             relay,
             requests,
             listeners,

@@ -51,6 +51,7 @@ public final class ConversationState {
       Certificate self,
       Steps steps,
       DeviceStore store,
+      RecentAuthors authors,
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
@@ -194,6 +195,10 @@ public final class ConversationState {
 
   public List<StoredEntry> entries(long from, long through) {
     return shared.store.entries(id, from, through);
+  }
+
+  public RecentAuthors authors() {
+    return shared.authors;
   }
 
   /** The last entry of a kind in a range. It reads back a page at a time. */

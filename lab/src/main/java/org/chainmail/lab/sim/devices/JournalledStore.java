@@ -19,6 +19,7 @@ final class JournalledStore extends MemoryStore {
   private final List<Consumer<JournalledStore>> journal = new ArrayList<>();
   private boolean copied;
   private int readsInStep;
+  private long entriesRead;
 
   void onStepEnded() {
     readsInStep = 0;
@@ -31,6 +32,26 @@ final class JournalledStore extends MemoryStore {
       throw new IllegalStateException("a step goes in circles");
     }
     return super.pending(conversation, limit);
+  }
+
+  @Override
+  public List<StoredEntry> entries(ConversationId conversation, long from, long through) {
+    List<StoredEntry> found = super.entries(conversation, from, through);
+    entriesRead += found.size();
+    return found;
+  }
+
+  /** Real stores keep an index of these, so what is read for them is not counted. */
+  @Override
+  public List<Long> rosterIndexes(ConversationId conversation) {
+    long before = entriesRead;
+    List<Long> indexes = super.rosterIndexes(conversation);
+    entriesRead = before;
+    return indexes;
+  }
+
+  long entriesRead() {
+    return entriesRead;
   }
 
   /** How many writes it has had. */

@@ -66,6 +66,7 @@ public final class SimulatedDevice implements Program {
   private @Nullable Backup backup;
   private Runnable onFounding = () -> {};
   private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
+  private Consumer<DeviceFrame> requestWatcher = _ -> {};
   private boolean restoring;
   private String lastHeardFrom = "";
   private final List<Question> questions = new ArrayList<>();
@@ -227,6 +228,16 @@ public final class SimulatedDevice implements Program {
     return questions.size();
   }
 
+  /** How many entries it has read from its store since it last started. */
+  public long entriesRead() {
+    return Objects.requireNonNull(host).store().entriesRead();
+  }
+
+  /** It is given each frame that leaves for the relay from now on. */
+  public void watchRequests(Consumer<DeviceFrame> watcher) {
+    requestWatcher = watcher;
+  }
+
   /** Those after the first so many. */
   public List<Question> questionsSince(int requests) {
     return List.copyOf(questions.subList(requests, questions.size()));
@@ -278,6 +289,7 @@ public final class SimulatedDevice implements Program {
     if (!frame.hasPing() && frame.getRequest() != 0) {
       questionsByNumber.put(frame.getRequest(), questions.getLast());
     }
+    requestWatcher.accept(frame);
     wraps.onSent(frame, world.millis(), knownRevocations);
   }
 

@@ -28,6 +28,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
@@ -127,11 +128,20 @@ public final class Authority implements AutoCloseable {
 
   /** For a trial on one machine, whose folder holds everything and can be copied whole. */
   public static Authority create(Path folder) throws IOException {
-    return create(folder, folder.resolve(KEY_FILE), KeyCover.NONE);
+    return create(folder, Level.NEWEST);
+  }
+
+  public static Authority create(Path folder, Level level) throws IOException {
+    return create(folder, folder.resolve(KEY_FILE), KeyCover.NONE, level);
   }
 
   /** Never replaces an authority, since every device has pinned it. */
   public static Authority create(Path folder, Path keyFile, KeyCover cover) throws IOException {
+    return create(folder, keyFile, cover, Level.NEWEST);
+  }
+
+  private static Authority create(Path folder, Path keyFile, KeyCover cover, Level level)
+      throws IOException {
     if (Files.exists(folder.resolve(KEY_FILE))
         || Files.exists(folder.resolve(DirectoryLog.FILE_NAME))) {
       throw new IOException(folder + " already holds an authority");
@@ -143,7 +153,9 @@ public final class Authority implements AutoCloseable {
     Issuer issuer = Issuer.generate();
     PrivateFiles.write(keyFile, cover.seal(issuer.encode()));
     DirectoryLog.create(folder, issuer.anchor());
-    return open(folder, keyFile, cover);
+    Authority created = open(folder, keyFile, cover);
+    created.raiseLevel(level);
+    return created;
   }
 
   public static Authority open(Path folder) throws IOException {
@@ -408,6 +420,16 @@ public final class Authority implements AutoCloseable {
       carryOut(List.of(sign(order, Optional.empty())));
       held.forEach(certificate -> LOG.info("Revoked {}", certificate));
       return held;
+    }
+  }
+
+  /** For good, whatever the servers support. Repeating it changes nothing. */
+  public void raiseLevel(Level level) throws IOException {
+    synchronized (ledger) {
+      if (directory.level().isBelow(level)) {
+        byte[] signed = level.signedBy(issuer.signingKey()).encode();
+        ledger.commit(List.of(DirectoryChange.newBuilder().addRevocations(Protos.bytes(signed))));
+      }
     }
   }
 

@@ -25,6 +25,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
@@ -101,18 +102,22 @@ class DirectoryTest {
     Certificate phone = hospital.enrol("alice");
     Certificate laptop = hospital.enrol("alice");
     hospital.operator().revoke(ALICE, phone.id());
-    until(() -> !heard.isEmpty());
+    until(() -> heard.size() > 1);
 
-    assertThat(heard).extracting(Revocation::certificate).containsExactly(phone.id());
+    Revocation level = Level.NEWEST.signedBy(hospital.authority.issuer().signingKey());
+    assertThat(heard)
+        .extracting(Revocation::certificate)
+        .containsExactly(level.certificate(), phone.id());
+    assertThat(directory.level()).isEqualTo(Level.NEWEST);
     assertThat(directory.isRevoked(phone.id())).isTrue();
     Directory answer =
         directory.lookup(Lookup.newBuilder().addUsers("alice").addUsers("n1").build());
     assertThat(answer.getCertificatesList()).containsExactly(Protos.bytes(laptop.encode()));
     RevocationHead head = RevocationHead.decode(answer.getRevocationHead().toByteArray());
-    Revocation listed = Revocation.decode(answer.getRevocations(0).toByteArray());
+    Revocation listed = Revocation.decode(answer.getRevocations(1).toByteArray());
     assertThat(head.isAuthentic(node.trust())).isTrue();
-    assertThat(head.list()).isEqualTo(listed.appendTo(Hash.ZERO));
-    assertThat(directory.revocations(1)).isEmpty();
+    assertThat(head.list()).isEqualTo(listed.appendTo(level.appendTo(Hash.ZERO)));
+    assertThat(directory.revocations(2)).isEmpty();
   }
 
   @Test
@@ -200,7 +205,7 @@ class DirectoryTest {
     long takeOver = Instant.now().plus(hospital.clockAhead).toEpochMilli();
     hospital.start(spare);
     until(() -> directory.head().orElseThrow().issuedAtMillis() >= takeOver);
-    assertThat(directory.head().orElseThrow().size()).isEqualTo(1);
+    assertThat(directory.head().orElseThrow().size()).as("the level and a phone").isEqualTo(2);
     assertThatThrownBy(() -> hospital.redeem(used, Keys.fresh()))
         .hasMessageContaining("has been used");
   }

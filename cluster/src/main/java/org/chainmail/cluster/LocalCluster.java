@@ -26,6 +26,7 @@ import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.frames.identity.TrustAnchor;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -70,6 +71,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Lays out the folder: keys, certificates and configuration. Starts nothing. */
   public static LocalCluster create(Path dir, ClusterPlan plan) throws IOException {
+    return create(dir, plan, Level.NEWEST);
+  }
+
+  public static LocalCluster create(Path dir, ClusterPlan plan, Level level) throws IOException {
     if (existsIn(dir)) {
       throw new ClusterException(dir + " already holds a cluster.");
     }
@@ -77,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
     var _ = layout.init();
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), layout);
     cluster.servers.stream().filter(Server::isLocal).forEach(Server::requireFreePorts);
-    try (Authority authority = Authority.create(cluster.authorityFolder())) {
+    try (Authority authority = Authority.create(cluster.authorityFolder(), level)) {
       authority.newIdentity(Role.OPERATOR, OPERATOR).save(cluster.operatorFolder());
       for (Server server : cluster.servers) {
         cluster.layOut(server, authority::newIdentity);

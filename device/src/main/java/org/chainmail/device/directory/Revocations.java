@@ -22,6 +22,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
@@ -60,6 +61,7 @@ public final class Revocations {
   private final List<Revocation> unproven = new ArrayList<>(0);
   private final List<Revocation> list = new ArrayList<>(0);
   private Hash listHash = Hash.ZERO;
+  private Level level = Level.ONE;
 
   /** In the order in which they came, which a restore does not change. */
   private final List<Revocation> learned = new ArrayList<>(0);
@@ -108,6 +110,11 @@ public final class Revocations {
   /** When the authority last signed a list that the device holds whole. */
   OptionalLong wholeAtMillis() {
     return wholeAtMillis;
+  }
+
+  /** The highest that the authority has signed, whose forms may be written. It never goes down. */
+  public Level level() {
+    return level;
   }
 
   public long size() {
@@ -408,6 +415,7 @@ public final class Revocations {
 
   private void note(Revocation revocation) {
     learned.add(revocation);
+    level = level.max(Level.shownBy(revocation));
     if (revocation.isSupersession()) {
       supersededBelow.merge(revocation.subject(), revocation.serial(), Math::max);
     }

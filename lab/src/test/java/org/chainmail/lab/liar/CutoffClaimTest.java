@@ -86,6 +86,6 @@ class CutoffClaimTest extends Story {
     eventually().until(() -> get(listener.audit()).revoked().test(alice.certificate().id()));
     Lookup all = Lookup.getDefaultInstance();
     return Revocation.decode(
-        hospital.authority().directory().lookup(all).getRevocations(0).toByteArray());
+        hospital.authority().directory().lookup(all).getRevocationsList().getLast().toByteArray());
   }
 }

@@ -68,7 +68,8 @@ class ModifiedMemberTest extends RestoreStory {
     say(bob, "that was not Alice");
     assertThat(isDisowned("give dose")).isTrue();
     Directory directory = hospital.authority().directory().lookup(Lookup.getDefaultInstance());
-    Revocation revocation = Revocation.decode(directory.getRevocations(0).toByteArray());
+    Revocation revocation =
+        Revocation.decode(directory.getRevocationsList().getLast().toByteArray());
     long seq = relay.trunk(ward).state().lastSeq(alice.certificate().id());
     Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(seq, seq, 0)));
 

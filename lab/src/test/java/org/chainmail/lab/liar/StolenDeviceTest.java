@@ -189,7 +189,8 @@ class StolenDeviceTest extends Story {
             .authority()
             .directory()
             .lookup(Lookup.getDefaultInstance())
-            .getRevocations(0)
+            .getRevocationsList()
+            .getLast()
             .toByteArray());
   }
 

@@ -21,6 +21,7 @@ import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 
 /** A sister, a doctor and a nurse in one ward, on the simulated clock, and the verbs of tests. */
@@ -34,8 +35,12 @@ class SimulatedWard {
   final List<Outcome> outcomes = new ArrayList<>();
 
   SimulatedWard(long seed) {
+    this(seed, Level.NEWEST);
+  }
+
+  SimulatedWard(long seed, Level level) {
     world = new World(seed, null);
-    site = SimulatedServers.start(world);
+    site = SimulatedServers.start(world, level);
     sister = enrol("sister");
     doctor = enrol("doctor");
     nurse = enrol("nurse");

@@ -18,6 +18,7 @@ import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,7 @@ final class Turnover extends SimulatedWard {
   private int keepers;
 
   Turnover(long seed) {
-    super(seed);
+    super(seed, Level.ONE);
     site.openDesk();
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.machine.Replica;
+import org.chainmail.protocol.Level;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommandWriter;
@@ -21,6 +22,10 @@ final class Batch {
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
   private boolean awaited;
+
+  void startAt(Level level) {
+    command.startAt(level);
+  }
 
   void add(Operation operation) {
     command.add(operation);

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.frames.Failures;
 import org.chainmail.frames.Protos;
@@ -32,6 +33,7 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
@@ -68,6 +70,7 @@ final class Sequencer {
   private record Work(long bytes, long queuedNanos, Runnable run) {}
 
   private final ChainStore store;
+  private final Supplier<Level> activeLevel;
   private final Replica replica;
   private final long term;
   private final SpaceCheck space;
@@ -105,6 +108,7 @@ final class Sequencer {
       int shards,
       long term,
       ChainStore store,
+      Supplier<Level> activeLevel,
       Replica replica,
       Scheduler scheduler,
       Contention.Policy policy,
@@ -113,6 +117,7 @@ final class Sequencer {
       Consumer<Throwable> onFailure) {
     waits = Timings.queueWait(meters, "sequencer");
     this.store = store;
+    this.activeLevel = activeLevel;
     tickedNanos = scheduler.nanoTime();
     pace = new Pace(shards, tickedNanos);
     this.scheduler = scheduler;
@@ -382,6 +387,10 @@ final class Sequencer {
   private void submit() {
     Batch submitted = batch;
     batch = new Batch();
+    Level level = activeLevel.get();
+    if (store.level().isBelow(level)) {
+      submitted.startAt(level); // Every batch says so until one is applied, since any may fail.
+    }
     inFlight.incrementAndGet();
     long startNanos = scheduler.nanoTime();
     CompletableFuture<Void> done =

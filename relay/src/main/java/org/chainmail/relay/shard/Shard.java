@@ -301,6 +301,7 @@ final class Shard implements ShardMachine {
             services.cluster().shardCount(),
             term,
             store,
+            services.directory()::level,
             replica,
             scheduler,
             services.policy(),

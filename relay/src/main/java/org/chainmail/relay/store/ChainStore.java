@@ -15,6 +15,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
@@ -95,6 +96,11 @@ public final class ChainStore implements AutoCloseable {
   /** Saves what has been applied, and so bounds what a crash leaves to apply again. */
   public void sync() {
     files.sync();
+  }
+
+  /** As of the last operation applied, so the same on every replica at that point of the log. */
+  public Level level() {
+    return files.level();
   }
 
   public long appliedPosition() {

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.chainmail.protocol.Level;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ public final class CommandWriter {
 
   private @Nullable StoredCertificates certificates;
   private long bytes;
+
+  /** The whole command is then applied at this level. */
+  public void startAt(Level level) {
+    command.addOperations(0, Operation.newBuilder().setLevel(level.number()));
+  }
 
   public void add(Operation operation) {
     endPackedRuns();

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.chainmail.protocol.Level;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DeferredRecords;
 import org.chainmail.storage.Folder;
@@ -42,6 +43,7 @@ final class StoreFiles implements AutoCloseable {
   private final Lock writing = new ReentrantLock(true);
 
   private StoreMark synced;
+  private volatile Level level;
   private volatile long position;
   private volatile long entryCount;
 
@@ -59,6 +61,7 @@ final class StoreFiles implements AutoCloseable {
     table = chains.saved();
     mostUnsyncedBytes = tuning.mostUnsyncedBytes;
     synced = mark;
+    level = mark.level();
     position = mark.position();
     entryCount = mark.entryCount();
   }
@@ -78,6 +81,17 @@ final class StoreFiles implements AutoCloseable {
 
   ChainTable chains() {
     return chains;
+  }
+
+  Level level() {
+    return level;
+  }
+
+  /** Within a write. */
+  void raiseLevel(Level next) {
+    if (level.isBelow(next)) {
+      level = next;
+    }
   }
 
   long position() {
@@ -135,7 +149,8 @@ final class StoreFiles implements AutoCloseable {
         whileWriting(
             () -> {
               facts.cut();
-              return new StoreMark(false, position, entryCount, entries.log().cut(), table.cut());
+              return new StoreMark(
+                  false, level, position, entryCount, entries.log().cut(), table.cut());
             });
     entries.log().flush();
     table.log().flush();

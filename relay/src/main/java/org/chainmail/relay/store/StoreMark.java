@@ -2,6 +2,7 @@ package org.chainmail.relay.store;
 
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Level;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.SavedTable;
@@ -13,33 +14,50 @@ import org.chainmail.storage.SavedTable;
  * @param position that of the last command that it holds
  */
 record StoreMark(
-    boolean isOld, long position, long entryCount, long entriesEnd, SavedTable.Progress table) {
-  private static final int FORMAT_VERSION = 3;
+    boolean isOld,
+    Level level,
+    long position,
+    long entryCount,
+    long entriesEnd,
+    SavedTable.Progress table) {
+  /** Each later level has the next, so that a release refuses a store whose level it lacks. */
+  private static final int FORMAT_OF_LEVEL_ONE = 3;
+
   private static final byte[] KEY = Table.META.key().toBytes();
 
   /** Throws {@link MalformedException} for an unknown format, which is no damage. */
   static StoreMark of(Database database) {
     byte[] stored = database.get(Table.META, KEY);
     return stored == null
-        ? new StoreMark(false, 0, 0, 0, SavedTable.Progress.NONE)
+        ? new StoreMark(false, Level.ONE, 0, 0, 0, SavedTable.Progress.NONE)
         : Decoder.whole(stored, "shard", StoreMark::read);
   }
 
   private static StoreMark read(Decoder in) {
     int version = in.u8();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > formatOf(Level.NEWEST)) {
       throw in.malformed(
-          "has disk format " + version + "; this release reads 1 to " + FORMAT_VERSION);
+          "has disk format " + version + "; this release reads 1 to " + formatOf(Level.NEWEST));
     }
     long position = in.u64();
     long entryCount = version == 1 ? 0 : in.u64();
-    return version < FORMAT_VERSION
-        ? new StoreMark(true, position, entryCount, 0, SavedTable.Progress.NONE)
-        : new StoreMark(false, position, entryCount, in.u64(), SavedTable.Progress.read(in));
+    return version < FORMAT_OF_LEVEL_ONE
+        ? new StoreMark(true, Level.ONE, position, entryCount, 0, SavedTable.Progress.NONE)
+        : new StoreMark(
+            false,
+            new Level(version - FORMAT_OF_LEVEL_ONE + 1),
+            position,
+            entryCount,
+            in.u64(),
+            SavedTable.Progress.read(in));
+  }
+
+  private static int formatOf(Level level) {
+    return FORMAT_OF_LEVEL_ONE + level.number() - 1;
   }
 
   Changes asChanges() {
-    Encoder out = new Encoder().u8(FORMAT_VERSION).u64(position).u64(entryCount).u64(entriesEnd);
+    Encoder out = new Encoder().u8(formatOf(level)).u64(position).u64(entryCount).u64(entriesEnd);
     Changes changes = new Changes();
     changes.put(Table.META, KEY, table.write(out).toBytes());
     return changes;

@@ -20,6 +20,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
@@ -123,11 +124,20 @@ public final class Transaction {
                 changes ->
                     LateOrders.obey(store, operation.getLateErasure().toByteArray(), changes));
         case READER -> admit(new UserId(operation.getUser()), operation.getReader());
+        case LEVEL -> raiseLevel(new Level(operation.getLevel()));
         case FREEZE -> freeze(Protos.conversation(operation.getFreeze()));
         case KIND_NOT_SET ->
             throw new IllegalStateException("the log holds an operation of a later release");
       }
     }
+  }
+
+  private void raiseLevel(Level level) {
+    if (Level.NEWEST.isBelow(level)) {
+      throw new IllegalStateException(
+          "the log goes on at " + level + ", which needs a later release");
+    }
+    files.raiseLevel(level);
   }
 
   /** Only the leader that packed the runs has its verdicts on them, and so anything to push. */

@@ -28,6 +28,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
@@ -89,6 +90,7 @@ class DraftsTest implements Replica {
             1,
             1,
             store,
+            () -> Level.ONE,
             this,
             new ThreadScheduler(),
             Contention.Policy.OFFERS,

@@ -26,6 +26,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
@@ -126,6 +127,7 @@ class SequencerTest {
               1,
               1,
               store,
+              () -> Level.NEWEST,
               this,
               scheduler,
               Contention.Policy.OFFERS,

@@ -16,6 +16,7 @@ import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
@@ -54,6 +55,12 @@ public final class DirectoryState {
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
   private final AtomicLong deviceCount = new AtomicLong();
+  private volatile Level level = Level.ONE;
+
+  /** The hospital's active level: the highest that the authority has signed. It never goes down. */
+  public Level level() {
+    return level;
+  }
 
   public Decrees decrees() {
     return decrees;
@@ -304,6 +311,7 @@ public final class DirectoryState {
 
   /** Takes over another branch of the directory. Whatever was revoked here stays so. */
   synchronized void become(DirectoryState other) {
+    level = level.max(other.level);
     retiredIds = other.retiredIds;
     revoked.putAll(other.revoked);
     handedBack.addAll(other.handedBack);
@@ -372,6 +380,7 @@ public final class DirectoryState {
 
   private synchronized void revoke(Revocation revocation) {
     revocations.add(revocation.encode());
+    level = level.max(Level.shownBy(revocation));
     if (revocation.isDeparture()) {
       departures.merge(revocation.subject(), revocation.serial(), Math::max);
     } else if (revocation.isSupersession()) {

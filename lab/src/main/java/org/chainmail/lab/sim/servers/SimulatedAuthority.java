@@ -27,6 +27,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
@@ -132,6 +133,13 @@ public final class SimulatedAuthority {
   /** As it stands at the authority, which no server lags behind for long. */
   public DirectoryState directory() {
     return directory;
+  }
+
+  public void raiseLevel(Level level) {
+    if (directory.level().isBelow(level)) {
+      publish(
+          DirectoryChange.newBuilder().addRevocations(Protos.bytes(level.signedBy(key).encode())));
+    }
   }
 
   public void listRole(UserId role, List<UserId> people, int patienceSeconds) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Level;
 
 /** A hospital's servers. */
 public record SimulatedServers(
@@ -15,10 +16,15 @@ public record SimulatedServers(
 
   /** Draws its shape, and starts it. */
   public static SimulatedServers start(World world) {
+    return start(world, Level.NEWEST);
+  }
+
+  public static SimulatedServers start(World world, Level level) {
 
     Dice dice = world.dice().split();
     Network network = new Network();
     SimulatedAuthority authority = new SimulatedAuthority(world);
+    authority.raiseLevel(level);
     int gateways = dice.nextBoolean() ? 0 : dice.between(1, 3);
     SimulatedRelay relay =
         SimulatedRelay.of(authority, network, dice.between(1, 3), dice.between(3, 4), gateways);

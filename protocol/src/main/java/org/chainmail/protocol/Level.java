@@ -1,0 +1,62 @@
+package org.chainmail.protocol;
+
+/**
+ * A set of formats that servers and devices read and write. A hospital is at one level, and nothing
+ * of a higher one is written until its authority has signed that. From then on, programs that do
+ * not support it are shut out.
+ *
+ * <p>The authority's word is a supersession in the revocation list. So a relay cannot hide it,
+ * nobody who has seen it forgets it, and a restored authority is handed it back.
+ */
+public record Level(int number) {
+  /** That of release 0.4.0, and of a hospital whose authority has signed none. */
+  public static final Level ONE = new Level(1);
+
+  /** That of release 0.5.0. */
+  public static final Level TWO = new Level(2);
+
+  /** The highest that this release supports. It supports every lower one too. */
+  public static final Level NEWEST = TWO;
+
+  /** No person or role has this name. */
+  private static final UserId SUBJECT = new UserId("@.level");
+
+  public Level {
+    if (number < 1) {
+      throw new MalformedException("there is no feature level " + number);
+    }
+  }
+
+  /** From a number in a frame. Release 0.4.0 sends none, which reads as 0. */
+  public static Level stated(int number) {
+    return number == 0 ? ONE : new Level(number);
+  }
+
+  /** What an item of the revocation list shows the level to be at least. Checks no signature. */
+  public static Level shownBy(Revocation item) {
+    return item.subject().equals(SUBJECT) && item.isSupersession()
+        ? new Level((int) item.serial())
+        : ONE;
+  }
+
+  public Revocation signedBy(SigningKey authority) {
+    return Revocation.supersession(SUBJECT, number, authority);
+  }
+
+  public boolean isAtLeast(Level other) {
+    return number >= other.number;
+  }
+
+  public boolean isBelow(Level other) {
+    return number < other.number;
+  }
+
+  public Level max(Level other) {
+    return isAtLeast(other) ? this : other;
+  }
+
+  @Override
+  public String toString() {
+    return "level " + number;
+  }
+}

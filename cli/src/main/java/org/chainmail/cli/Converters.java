@@ -1,5 +1,8 @@
 package org.chainmail.cli;
 
+import org.chainmail.wire.TypedPaths;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.function.Function;
@@ -20,6 +23,14 @@ final class Converters {
 
   static HostAndPort address(String address) {
     return parse(address, Addresses::parse);
+  }
+
+  static Path path(String typed) {
+    try {
+      return TypedPaths.parse(typed);
+    } catch (InvalidPathException e) {
+      throw new TypeConversionException("'" + typed + "' is not a path: " + e.getReason());
+    }
   }
 
   static Duration seconds(String number) {

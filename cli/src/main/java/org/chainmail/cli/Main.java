@@ -115,6 +115,7 @@ public final class Main {
     CommandLine line = new CommandLine(new Main());
     commands.forEach(line::addSubcommand);
     line.registerConverter(UserId.class, Converters::user)
+        .registerConverter(Path.class, Converters::path)
         .registerConverter(Duration.class, Converters::seconds)
         .registerConverter(HostAndPort.class, Converters::address)
         .setExpandAtFiles(false) // "@bob" is a message, and not a file of arguments.

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.chainmail.wire.TypedPaths;
 import static org.chainmail.cli.PipeRequest.required;
 
 import com.google.common.base.Strings;
@@ -175,7 +176,7 @@ final class PipeCommand extends DeviceAction {
                   .put("ref", request.ref()));
       case "save" -> {
         Message message = messageIn(addresses.existing(request), request);
-        Messages.saveFile(device, message, Path.of(required(request.file(), "file")));
+        Messages.saveFile(device, message, TypedPaths.parse(required(request.file(), "file")));
         JsonObject saved = new JsonObject().put("file", request.file());
         List<String> cautions = Messages.cautionsAbout(this, device, message);
         if (!cautions.isEmpty()) {
@@ -292,7 +293,7 @@ final class PipeCommand extends DeviceAction {
         request.feed()
             ? options.asFeed()
             : sight(device, parts, newest, request).declareIn(options);
-    Path file = request.file() == null ? null : Path.of(request.file());
+    Path file = request.file() == null ? null : TypedPaths.parse(request.file());
     return new Composition(
             required(request.text(), "text"),
             request.urgent(),

@@ -36,6 +36,9 @@ class MainTest {
           send Ward                              | 2 | Missing required parameter: 'TEXT'
           send Ward hi --wait soon               | 2 | 'soon' is not a number of seconds
           new Ward --with bøb                    | 2 | a user name is 1 to 64 of a-z
+          cluster backup n1 s3://b/x --dir HERE  | 2 | 's3://b/x' is not a path: it is an address
+          cluster backup n1 nas:/x --dir HERE    | 2 | 'nas:/x' is not a path: it is an address
+          export Ward gs://b/x --home HERE       | 2 | 'gs://b/x' is not a path: it is an address
           read Ward --home HERE                  | 1 | make one with 'chainmail enroll'
           enroll bob --dir HERE --home HERE      | 1 | There is no cluster in
           enroll --invitation hello --home HERE  | 1 | that is not an invitation

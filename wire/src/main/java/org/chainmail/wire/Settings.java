@@ -126,7 +126,7 @@ public final class Settings {
   /** A relative path starts from the folder that holds the settings file. */
   public Path path(String key) throws Mistake {
     try {
-      return file.toAbsolutePath().resolveSibling(string(key)).normalize();
+      return file.toAbsolutePath().resolveSibling(TypedPaths.parse(string(key))).normalize();
     } catch (InvalidPathException e) {
       throw mistake(key, "is not a path: " + e.getReason());
     }

@@ -34,6 +34,8 @@ class SettingsTest {
     assertThatThrownBy(() -> load("\nport = \"80\"").port("port"))
         .hasMessageContaining("line 2: 'port' must be a whole number");
     assertThatThrownBy(() -> load("port = 65536").port("port")).hasMessageContaining("0 to 65535");
+    assertThatThrownBy(() -> load("data = 's3://bucket/x'").path("data"))
+        .hasMessageContaining("'data' is not a path: it is an address");
     assertThatThrownBy(() -> load("").path("data")).hasMessageContaining("'data' is missing");
     assertThatThrownBy(() -> load("port = 1\ndata = here")).hasMessageContaining("line 2");
     assertThatThrownBy(() -> load("port = 1\nport = 2")).hasMessageContaining("line 2");

@@ -1,14 +1,14 @@
 package org.chainmail.cli;
 
-import org.chainmail.wire.TypedPaths;
+import com.google.common.net.HostAndPort;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.function.Function;
 import org.chainmail.frames.Addresses;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.TypedPaths;
 import picocli.CommandLine.TypeConversionException;
 
 /** Turns arguments into values, with errors that say what was expected. */

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.wire.TypedPaths;
 import static org.chainmail.cli.PipeRequest.required;
 
 import com.google.common.base.Strings;
@@ -34,6 +33,7 @@ import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.TypedPaths;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 

@@ -42,6 +42,7 @@ final class WitnessFiles implements AutoCloseable {
   private record Mark(SavedTable.Progress table, Bookmarks bookmarks) {}
 
   private final Database database;
+  private final SyncedCommits commits;
   private final DeferredRecords facts;
   private final SavedTable table;
   private final Bookmarks bookmarks;
@@ -51,6 +52,7 @@ final class WitnessFiles implements AutoCloseable {
   /** The table takes half of the heap, and what does not fit there is paged to the folder. */
   WitnessFiles(Database database, Folder folder, RandomGenerator random) {
     this.database = database;
+    commits = new SyncedCommits(database, folder);
     facts = new DeferredRecords(database);
     Mark mark = readMark(random);
     bookmarks = mark.bookmarks;
@@ -63,6 +65,7 @@ final class WitnessFiles implements AutoCloseable {
             (_, _, _) -> {
               throw new StorageException(StorageException.Cause.DAMAGE, "a record is not whole");
             });
+    commits.sync();
     dropBefore(mark.table.start());
     convert();
   }
@@ -130,10 +133,10 @@ final class WitnessFiles implements AutoCloseable {
 
   /**
    * Gives the commit of all writes so far, which must have run before the next cut. They then
-   * survive a crash of the process, and with {@code sync} a loss of power too.
+   * survive a loss of power.
    */
-  Runnable cut(boolean sync) {
-    if (table.log().unflushedBytes() + facts.openBytes() == 0 && !sync) {
+  Runnable cut(boolean evenIfUnchanged) {
+    if (table.log().unflushedBytes() + facts.openBytes() == 0 && !evenIfUnchanged) {
       return () -> {};
     }
     while (table.copyNextPart()) {}
@@ -142,18 +145,16 @@ final class WitnessFiles implements AutoCloseable {
     facts.cut();
     return () -> {
       table.log().flush();
-      facts.commit(Changes.of(RECORDS, MARK, mark));
+      facts.commit(commits.next(Changes.of(RECORDS, MARK, mark)));
+      commits.sync();
       if (progress.start() - droppedBefore >= RecordLog.FILE_BYTES) {
         dropBefore(progress.start());
-      } else if (sync) {
-        database.sync();
       }
     };
   }
 
-  /** An older mark would still need those files, so it must not be able to come back. */
+  /** An older mark would still need those files, so the last must have been synced. */
   private void dropBefore(long address) {
-    database.sync();
     table.log().dropBefore(address);
     droppedBefore = address;
   }

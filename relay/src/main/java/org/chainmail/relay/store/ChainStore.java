@@ -77,7 +77,7 @@ public final class ChainStore implements AutoCloseable {
   public static void check(Path snapshot, long position, Set<String> toRead, Tuning tuning)
       throws IOException {
     try (Database database = tuning.databases.openSnapshot(snapshot, toRead)) {
-      var _ = new SyncTrail(database);
+      var _ = StoreFiles.trailOf(database);
       StoreMark mark = StoreMark.of(database);
       if (mark.position() < position) {
         throw new StorageException(

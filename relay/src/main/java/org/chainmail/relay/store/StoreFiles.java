@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.ImmutableMap;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
 import org.chainmail.storage.SavedTable;
 import org.chainmail.storage.StorageException;
+import org.chainmail.storage.SyncTrail;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,7 @@ final class StoreFiles implements AutoCloseable {
   StoreFiles(Database database, Folder folder, StoreMark mark, Tuning tuning) {
     this.database = database;
     database.sync(); // The mark may be one that a killed process wrote and did not sync.
-    trail = new SyncTrail(database);
+    trail = trailOf(database);
     facts = new DeferredRecords(database);
     entries = new EntryLog(folder, mark.entriesEnd());
     chains = new ChainTable(folder, tuning.tableHeapBytes, mark.table());
@@ -64,6 +66,15 @@ final class StoreFiles implements AutoCloseable {
     level = mark.level();
     position = mark.position();
     entryCount = mark.entryCount();
+  }
+
+  /** Throws {@link StorageException} if the database has lost earlier writes. */
+  static SyncTrail trailOf(Records database) {
+    return new SyncTrail(
+        database,
+        ImmutableMap.of(
+            Table.TRAIL_OF_FACTS, Table.TRAIL_OF_FACTS.key().toBytes(),
+            Table.TRAIL_OF_PAYLOADS, Table.TRAIL_OF_PAYLOADS.key().toBytes()));
   }
 
   /** Without the facts that are not yet synced. */

@@ -12,6 +12,7 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.KeySpace;
 import org.chainmail.storage.Records;
+import org.chainmail.storage.SyncTrail;
 
 /** The kinds of record in a shard's database. Each one's letter starts its keys. */
 @SuppressWarnings("EnumOrdinal")

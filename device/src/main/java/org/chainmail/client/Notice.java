@@ -16,6 +16,10 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     /** A browser's storage was nearly full, and older entries were dropped from it. */
     MADE_ROOM,
     /** For the records keeper: an admin has ordered messages erased, which a hold would stop. */
-    ERASURE
+    ERASURE,
+    /**
+     * For an admin: a restore has left someone with the lesser of two rights, and she must choose.
+     */
+    MEMBERS
   }
 }

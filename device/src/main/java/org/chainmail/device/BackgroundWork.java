@@ -201,7 +201,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
       BodyEraser eraser =
           new BodyEraser(
               parts.conversations,
-              parts.successors,
+              parts.wardParts,
               parts.findings.heads(),
               parts.steps,
               parts.store,
@@ -276,7 +276,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   ErasureCourier courier() {
     courier =
         courier == null
-            ? new ErasureCourier(parts.conversations, parts.successors, parts.requests)
+            ? new ErasureCourier(parts.conversations, parts.wardParts, parts.requests)
             : courier;
     return courier;
   }

@@ -85,7 +85,7 @@ public final class ConversationCore {
             .flatMap(view -> view.access().charter().restored())
             .map(Charter.Restored::predecessor);
     List<ConversationId> others =
-        Stream.of(predecessor.stream().toList(), parts.successors.before(id), line())
+        Stream.of(predecessor.stream().toList(), parts.wardParts.before(id), line())
             .flatMap(List::stream)
             .filter(part -> !part.equals(id))
             .distinct()
@@ -272,7 +272,7 @@ public final class ConversationCore {
 
   private List<Outgoing> open() {
     List<Outgoing> open = new ArrayList<>();
-    for (ConversationId each : Iterables.concat(parts.successors.before(id), line())) {
+    for (ConversationId each : Iterables.concat(parts.wardParts.before(id), line())) {
       open.addAll(parts.store.setbacks(each));
       open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
     }
@@ -459,7 +459,7 @@ public final class ConversationCore {
   }
 
   private List<ConversationId> line() {
-    return parts.successors.line(id);
+    return parts.wardParts.line(id);
   }
 
   /** A send that is known stays one send, on whichever side of a restore it is repeated. */
@@ -469,7 +469,7 @@ public final class ConversationCore {
         known != null
             && !known.conversation().equals(id)
             && (line().contains(known.conversation())
-                || parts.successors.line(known.conversation()).contains(id));
+                || parts.wardParts.line(known.conversation()).contains(id));
     return known != null && related ? parts.conversations.get(known.conversation()) : active();
   }
 

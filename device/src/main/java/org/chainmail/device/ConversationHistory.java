@@ -51,7 +51,7 @@ public final class ConversationHistory implements MessageSource {
 
   /** The newest messages, oldest first, of this part and those that continue it. */
   public void last(int count, Callback<List<Message>> result) {
-    lastOf(parts.successors.line(id), count, result);
+    lastOf(parts.wardParts.line(id), count, result);
   }
 
   private void lastOf(List<ConversationId> line, int count, Callback<List<Message>> result) {
@@ -95,7 +95,7 @@ public final class ConversationHistory implements MessageSource {
     Runnable leadOn =
         () ->
             parts
-                .successors
+                .wardParts
                 .successorOf(id)
                 .filter(_ -> !ledOn[0])
                 .ifPresent(
@@ -107,7 +107,7 @@ public final class ConversationHistory implements MessageSource {
   }
 
   public void review() {
-    parts.successors.line(id).forEach(parts.conversations::review);
+    parts.wardParts.line(id).forEach(parts.conversations::review);
   }
 
   public List<Long> crossedBy(Message message, int reach) {
@@ -156,7 +156,7 @@ public final class ConversationHistory implements MessageSource {
 
   @Override
   public List<ConversationId> parts() {
-    return Stream.concat(parts.successors.before(id).stream(), parts.successors.line(id).stream())
+    return Stream.concat(parts.wardParts.before(id).stream(), parts.wardParts.line(id).stream())
         .toList();
   }
 

@@ -332,7 +332,7 @@ public final class DeviceCore {
         parts.setup.trust(),
         parts.steps,
         parts.conversations,
-        parts.successors,
+        parts.wardParts,
         parts.soleConversations(),
         parts.decrees,
         parts.directory,

@@ -9,6 +9,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.RecentAuthors;
 import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.SealedMarks;
 import org.chainmail.device.conversation.ActiveConversations;
@@ -18,7 +19,6 @@ import org.chainmail.device.conversation.Founder;
 import org.chainmail.device.conversation.HeadFindings;
 import org.chainmail.device.conversation.Readiness;
 import org.chainmail.device.conversation.SoleConversations;
-import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.conversation.Summaries;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
@@ -84,7 +84,7 @@ final class DeviceParts {
   final SpareKeys spareKeys;
   final CallerRequests callerRequests;
   final BackgroundWork background;
-  final Successors successors;
+  final WardParts wardParts;
   private final Host host;
   private @Nullable AuthorityConnection authority;
 
@@ -112,7 +112,7 @@ final class DeviceParts {
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
     Supplier<LostRevocations> lostRevocations =
         Suppliers.memoize(() -> new LostRevocations(steps, decrees, this::askAuthority));
-    successors = new Successors(decrees, store);
+    wardParts = new WardParts(decrees, store);
     Warrants warrants = new Warrants(revocations, decrees, clock, nodes, directory);
     background = new BackgroundWork(this, warrants);
     revocations.onLearned(background::sweep);
@@ -184,7 +184,7 @@ final class DeviceParts {
             requests,
             listeners,
             () -> revocations.news(clock.nowMillis()),
-            id -> decrees.notice(id).isPresent(),
+            wardParts,
             findings.heads().rounds().pledges()::add);
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
     services =
@@ -206,7 +206,7 @@ final class DeviceParts {
                 revocationWatch,
                 findings.heads(),
                 decrees,
-                successors,
+                wardParts,
                 warrants),
             background);
     colleagues =

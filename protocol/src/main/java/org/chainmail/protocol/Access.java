@@ -74,16 +74,23 @@ public record Access(
         && revocation.isDeparture();
   }
 
-  /** Nobody while there is an admin. Otherwise the longest-serving members, ties going by login. */
+  /**
+   * Nobody while there is an admin. Otherwise the longest-serving members, counting service before
+   * a restore. Ties go by login.
+   */
   public List<UserId> heirs(Set<UserId> passedOver) {
     if (members.values().stream().anyMatch(Member::admin)) {
       return List.of();
     }
+    List<UserId> seniority = charter.restored().map(Charter.Restored::seniority).orElse(List.of());
     return members.entrySet().stream()
         .filter(
             each -> !each.getKey().isRole() && !charter.guest().equals(Optional.of(each.getKey())))
         .filter(each -> !passedOver.contains(each.getKey()))
-        .sorted(Comparator.comparingLong(each -> each.getValue().admittedAt))
+        .sorted(
+            Comparator.<Map.Entry<UserId, Member>>comparingLong(each -> each.getValue().admittedAt)
+                .thenComparingInt(
+                    each -> each.getValue().admittedAt == 0 ? seniority.indexOf(each.getKey()) : 0))
         .limit(HEIRS)
         .map(Map.Entry::getKey)
         .toList();

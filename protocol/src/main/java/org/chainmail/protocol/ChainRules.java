@@ -161,6 +161,9 @@ public final class ChainRules {
   private static @Nullable Fault controlFault(
       Access access, Entry entry, Control control, Predicate<Hash> hasPosted) {
     UserId sender = entry.sender().subject();
+    if (control.catchUp().isPresent() && access.charter().restored().isEmpty()) {
+      return Fault.MALFORMED_BODY;
+    }
     return switch (control) {
       case Control.Found found when !followsNotice(found, entry.header().conversation()) ->
           Fault.UNWARRANTED;

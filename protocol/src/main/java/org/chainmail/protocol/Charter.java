@@ -1,5 +1,6 @@
 package org.chainmail.protocol;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,8 +16,35 @@ public record Charter(
   /** A guest is a member only because a policy seated them. */
   public record Keeper(UserId user, boolean guest) {}
 
-  /** The conversation that this one continues after a restore, and how much of it was known. */
-  public record Restored(ConversationId predecessor, long lastAgreed) {}
+  /**
+   * The conversation that this one continues after a restore, and how much of it was known.
+   *
+   * @param seniority see {@link Control.Found#seniority}
+   */
+  public record Restored(ConversationId predecessor, long lastAgreed, List<UserId> seniority) {
+    private static Encoder write(Optional<Restored> restored, Encoder out) {
+      out.u8(restored.map(it -> it.seniority.isEmpty() ? 1 : 2).orElse(0));
+      restored.ifPresent(it -> it.predecessor.write(out).u64(it.lastAgreed));
+      restored
+          .filter(it -> !it.seniority.isEmpty())
+          .ifPresent(it -> out.list(it.seniority, UserId::write));
+      return out;
+    }
+
+    private static Optional<Restored> read(Decoder in) {
+      int form = in.choice(List.of(0, 1, 2));
+      if (form == 0) {
+        return Optional.empty();
+      }
+      Restored restored =
+          new Restored(
+              ConversationId.read(in), in.u64(), form == 2 ? in.list(UserId::read) : List.of());
+      if (form == 2 && restored.seniority.isEmpty()) {
+        throw in.malformed("has an empty order of seniority");
+      }
+      return Optional.of(restored);
+    }
+  }
 
   public boolean isKeeper(UserId user) {
     return keeper.isPresent() && keeper.get().user.equals(user);
@@ -37,7 +65,10 @@ public record Charter(
         found
             .predecessor()
             .filter(cited -> cited.notice().isPresent())
-            .map(cited -> new Restored(cited.conversation(), cited.lastAgreed().index())));
+            .map(
+                cited ->
+                    new Restored(
+                        cited.conversation(), cited.lastAgreed().index(), found.seniority())));
   }
 
   Charter after(Control.Members change) {
@@ -67,10 +98,8 @@ public record Charter(
   }
 
   Encoder write(Encoder out) {
-    return out.u64(policy)
-        .optional(keeper, (it, o) -> o.name(it.user.name()).bool(it.guest))
-        .bool(held)
-        .optional(restored, (it, o) -> it.predecessor.write(o).u64(it.lastAgreed));
+    out.u64(policy).optional(keeper, (it, o) -> o.name(it.user.name()).bool(it.guest)).bool(held);
+    return Restored.write(restored, out);
   }
 
   static Charter read(Decoder in) {
@@ -78,6 +107,6 @@ public record Charter(
         in.u64(),
         in.optional(d -> new Keeper(UserId.read(d), d.bool())),
         in.bool(),
-        in.optional(d -> new Restored(ConversationId.read(d), d.u64())));
+        Restored.read(in));
   }
 }

@@ -2,7 +2,7 @@ package org.chainmail.protocol;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** The body of any entry but a message. The relay can read it, and it is never erased. */
 public sealed interface Control {
@@ -19,6 +19,34 @@ public sealed interface Control {
     public void write(Encoder out) {
       out.name(user.name()).bool(admin);
     }
+  }
+
+  /**
+   * Marks a change as no new decision. It only brings a successor into line with a part of its
+   * ward, as that stood at an index.
+   */
+  record CatchUp(ConversationId part, long index) {
+    /** In a change of members it takes the place of a warrant, none of which has this code. */
+    private static final int CODE = 7;
+
+    public static CatchUp read(Decoder in) {
+      return new CatchUp(ConversationId.read(in), in.u64());
+    }
+
+    public Encoder write(Encoder out) {
+      return part.write(out).u64(index);
+    }
+  }
+
+  default Optional<CatchUp> catchUp() {
+    return Optional.empty();
+  }
+
+  /** The lowest at which it may be written. */
+  default Level level() {
+    return catchUp().isPresent() || (this instanceof Found found && !found.seniority().isEmpty())
+        ? Level.TWO
+        : Level.ONE;
   }
 
   /** A body that seats users. */
@@ -46,13 +74,15 @@ public sealed interface Control {
    *
    * @param evidence the SHA-256 of the evidence of the fork, or zero if there was none
    * @param notice after a restore, what lets any member found the one successor
+   * @param bySeniority whether the founding lists its members by their length of service
    */
   record Predecessor(
       ConversationId conversation,
       Head lastAgreed,
       Hash evidence,
       Optional<RestoreNotice> notice,
-      Terms terms) {
+      Terms terms,
+      boolean bySeniority) {
     /** What a founding binds the successor to. */
     public enum Terms {
       NONE,
@@ -78,9 +108,18 @@ public sealed interface Control {
     public Predecessor {
       if (notice.isPresent()
           ? terms.isSole()
-          : terms == Terms.KEEPER_FIRST || terms == Terms.REPLACING) {
+          : terms == Terms.KEEPER_FIRST || terms == Terms.REPLACING || bySeniority) {
         throw new MalformedException("those terms are for another kind of successor");
       }
+    }
+
+    public Predecessor(
+        ConversationId conversation,
+        Head lastAgreed,
+        Hash evidence,
+        Optional<RestoreNotice> notice,
+        Terms terms) {
+      this(conversation, lastAgreed, evidence, notice, terms, false);
     }
 
     public Predecessor(
@@ -104,16 +143,16 @@ public sealed interface Control {
 
     private int form() {
       return switch (terms) {
-        case NONE -> notice.isPresent() ? 2 : 1;
+        case NONE -> bySeniority ? 7 : notice.isPresent() ? 2 : 1;
         case SOLE -> 3;
         case SOLE_AND_HELD -> 4;
-        case KEEPER_FIRST -> 5;
-        case REPLACING -> 6;
+        case KEEPER_FIRST -> bySeniority ? 8 : 5;
+        case REPLACING -> bySeniority ? 9 : 6;
       };
     }
 
     public static Optional<Predecessor> read(Decoder in) {
-      int form = in.choice(List.of(0, 1, 2, 3, 4, 5, 6));
+      int form = in.choice(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
       return form == 0
           ? Optional.empty()
           : Optional.of(
@@ -125,10 +164,11 @@ public sealed interface Control {
                   switch (form) {
                     case 3 -> Terms.SOLE;
                     case 4 -> Terms.SOLE_AND_HELD;
-                    case 5 -> Terms.KEEPER_FIRST;
-                    case 6 -> Terms.REPLACING;
+                    case 5, 8 -> Terms.KEEPER_FIRST;
+                    case 6, 9 -> Terms.REPLACING;
                     default -> Terms.NONE;
-                  }));
+                  },
+                  form >= 7));
     }
   }
 
@@ -164,6 +204,13 @@ public sealed interface Control {
     /** Whether it is the one successor that any member may found after a restore. */
     public boolean isOpenToAnyMember() {
       return notice().isPresent() && terms() != Predecessor.Terms.REPLACING;
+    }
+
+    /** Its members, the longest-serving first. Empty if it does not say. */
+    public List<UserId> seniority() {
+      return predecessor.filter(Predecessor::bySeniority).isPresent()
+          ? members.stream().map(Seat::user).toList()
+          : List.of();
     }
 
     /** The records keeper, if seated from the start. */
@@ -203,8 +250,24 @@ public sealed interface Control {
       List<Seat> added,
       List<UserId> present,
       List<Revocation> revoked,
-      Optional<Warrant> warrant)
+      Optional<Warrant> warrant,
+      Optional<CatchUp> catchUp)
       implements Seating {
+    public Members {
+      if (warrant.isPresent() && catchUp.isPresent()) {
+        throw new MalformedException("a change with a warrant is no catch-up");
+      }
+    }
+
+    public Members(
+        List<UserId> removed,
+        List<Seat> added,
+        List<UserId> present,
+        List<Revocation> revoked,
+        Optional<Warrant> warrant) {
+      this(removed, added, present, revoked, warrant, Optional.empty());
+    }
+
     public Members(List<UserId> removed, List<Seat> added) {
       this(removed, added, List.of());
     }
@@ -214,7 +277,11 @@ public sealed interface Control {
     }
 
     public Members with(List<Revocation> revocations) {
-      return new Members(removed, added, present, revocations, warrant);
+      return new Members(removed, added, present, revocations, warrant, catchUp);
+    }
+
+    public Members marked(Optional<CatchUp> mark) {
+      return new Members(removed, added, present, revoked, warrant, mark);
     }
 
     /** Whether it only keeps members who left the hospital and are back in their seats. */
@@ -247,7 +314,7 @@ public sealed interface Control {
     }
 
     boolean needsLink() {
-      return !present.isEmpty() || !revoked.isEmpty() || warrant.isPresent();
+      return !present.isEmpty() || !revoked.isEmpty() || warrant.isPresent() || catchUp.isPresent();
     }
 
     @Override
@@ -264,6 +331,10 @@ public sealed interface Control {
       Encoder out = new Encoder().list(removed, UserId::write).list(added, Seat::write);
       if (warrant.isPresent()) {
         warrant.get().write(Revocation.writeAll(revoked, out.list(present, UserId::write)));
+      } else if (catchUp.isPresent()) {
+        catchUp
+            .get()
+            .write(Revocation.writeAll(revoked, out.list(present, UserId::write)).u8(CatchUp.CODE));
       } else if (needsLink()) {
         writeRevoked(out.list(present, UserId::write), revoked);
       }
@@ -278,12 +349,12 @@ public sealed interface Control {
           in ->
               read(
                   in,
-                  _ -> {
+                  (_, _) -> {
                     throw in.malformed("has a warrant");
                   }));
     }
 
-    private static Members read(Decoder in, Function<Decoder, Warrant> readWarrant) {
+    private static Members read(Decoder in, BiFunction<Integer, Decoder, Warrant> readWarrant) {
       Members plain = new Members(in.list(UserId::read), in.list(Seat::read));
       if (!in.hasMore()) {
         return plain;
@@ -293,7 +364,10 @@ public sealed interface Control {
       List<Revocation> revoked = listsRevoked ? Revocation.readAll(in) : List.of();
       Members change = new Members(plain.removed, plain.added, present).with(revoked);
       if (in.hasMore()) {
-        return change.under(readWarrant.apply(in));
+        int code = in.u8();
+        return code == CatchUp.CODE
+            ? change.marked(Optional.of(CatchUp.read(in)))
+            : change.under(readWarrant.apply(code, in));
       }
       if (listsRevoked ? revoked.isEmpty() : present.isEmpty()) {
         throw in.malformed("ends in an empty list");
@@ -396,7 +470,16 @@ public sealed interface Control {
    *
    * @param closings how many there had been, so that nobody who has since been removed can read it
    */
-  record Rename(Hash epoch, long closings, byte[] sealed) implements Control {
+  record Rename(Hash epoch, long closings, byte[] sealed, Optional<CatchUp> catchUp)
+      implements Control {
+    public Rename(Hash epoch, long closings, byte[] sealed) {
+      this(epoch, closings, sealed, Optional.empty());
+    }
+
+    public Rename marked(Optional<CatchUp> mark) {
+      return new Rename(epoch, closings, sealed, mark);
+    }
+
     @Override
     public Kind kind() {
       return Kind.RENAME;
@@ -404,7 +487,9 @@ public sealed interface Control {
 
     @Override
     public byte[] encode() {
-      return new Encoder().hash(epoch).u64(closings).blob(sealed).toBytes();
+      Encoder out = new Encoder().hash(epoch).u64(closings).blob(sealed);
+      catchUp.ifPresent(mark -> mark.write(out));
+      return out.toBytes();
     }
   }
 
@@ -456,7 +541,12 @@ public sealed interface Control {
         long before = in.u64();
         yield in.hasMore() ? new EraseEarlier(ConversationId.read(in), before) : new Erase(before);
       }
-      case RENAME -> new Rename(in.hash(), in.u64(), in.blob());
+      case RENAME ->
+          new Rename(
+              in.hash(),
+              in.u64(),
+              in.blob(),
+              in.hasMore() ? Optional.of(CatchUp.read(in)) : Optional.empty());
       case HOLD -> new Hold(in.bool());
       case MESSAGE -> throw in.malformed("belongs to a message");
     };

@@ -23,7 +23,11 @@ public sealed interface Warrant
   Encoder write(Encoder out);
 
   static Warrant read(Decoder in) {
-    return switch (in.u8()) {
+    return read(in.u8(), in);
+  }
+
+  static Warrant read(int code, Decoder in) {
+    return switch (code) {
       case 0 -> new Departures(Revocation.readSome(in));
       case 1 -> new Vacancy();
       case 2 -> RecordsPolicy.read(in);
@@ -153,6 +157,15 @@ public sealed interface Warrant
 
     public List<UserId> removed() {
       return original().removed();
+    }
+
+    /**
+     * The entry whose decision it repeats, which is an earlier one if the removal was a catch-up.
+     */
+    public Control.CatchUp follows() {
+      return original()
+          .catchUp()
+          .orElse(new Control.CatchUp(removal.header().conversation(), head.index() + 1));
     }
 
     private Control.Members original() {

@@ -752,6 +752,14 @@ final class RuleCases {
         Fault.MALFORMED_BODY,
         ward(),
         c -> c.control(ALICE, earlier));
+    Optional<Control.CatchUp> mark = Optional.of(new Control.CatchUp(ward().id(), 5));
+    Control removal = new Control.Members(List.of(Cast.user(CAROL)), List.of()).marked(mark);
+    Control rename = new Control.Rename(FIRST_EPOCH, 0, new byte[] {1}, mark);
+    valid("an admin catches up with a removal", next.get(), c -> c.control(ALICE, removal));
+    valid("an admin catches up with a title", next.get(), c -> c.control(ALICE, rename));
+    broken("a member catches up", Fault.NOT_AN_ADMIN, next.get(), c -> c.control(BOB, removal));
+    broken(
+        "a catch-up with no restore", Fault.MALFORMED_BODY, ward(), c -> c.control(ALICE, removal));
     valid("a member repeats a lost hold", next.get(), c -> c.control(BOB, new Control.Hold(true)));
     broken(
         "an admin lifts a repeated hold",

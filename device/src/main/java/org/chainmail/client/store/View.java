@@ -74,6 +74,11 @@ public record View(
     return chosenMembers().size() <= 2 && keyring.title().isEmpty() && rename().isEmpty();
   }
 
+  /** Whether the user is a member who came after the founding. */
+  public boolean isNewcomer(UserId user) {
+    return access().isMember(user) && !access().isFoundingMember(user);
+  }
+
   /** Without a records keeper who is there only as that. */
   public Set<UserId> chosenMembers() {
     return access().members().minusAll(access().charter().guest().stream().toList()).keySet();

@@ -41,7 +41,7 @@ public final class Continuations {
     return Stream.of(first)
         .filter(founding -> !old.access().revoked().contains(founding.header().device()))
         .map(founding -> founding.sender().subject())
-        .filter(user -> !lost.demotedAfter(head).contains(user))
+        .filter(user -> lost.demotionsAfter(head).stream().noneMatch(it -> it.user().equals(user)))
         .filter(
             user -> lost.removalsAfter(head).stream().noneMatch(it -> it.removed().contains(user)))
         .anyMatch(

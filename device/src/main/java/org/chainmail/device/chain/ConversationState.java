@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.store.DeviceStore;
@@ -31,7 +30,6 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Receipt;
-import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -56,7 +54,7 @@ public final class ConversationState {
       Requests requests,
       Listeners listeners,
       Supplier<RevocationNews> revocationNews,
-      Predicate<ConversationId> isRestored,
+      WardParts parts,
       Pledger pledger) {}
 
   /** Tells the witness what this device has signed. */
@@ -238,39 +236,6 @@ public final class ConversationState {
     return !shared.store.pending(id, 1).isEmpty();
   }
 
-  /** Whether sends that may have been queued in an earlier part have yet to move on. */
-  public boolean followsPendingSends() {
-    return OldChain.of(view(), shared.store)
-        .filter(
-            old ->
-                old.hasPendingSends()
-                    || old.missingPart().filter(this::mayFollowPendingSends).isPresent())
-        .isPresent();
-  }
-
-  /** No part goes on in its own shard. */
-  private boolean mayFollowPendingSends(ConversationId missing) {
-    return shared.store.withPendingSends().stream()
-        .anyMatch(other -> other.shard() != missing.shard() && mayComeBefore(other));
-  }
-
-  /** It must date from an earlier restore, so no two wait for each other. */
-  private boolean mayComeBefore(ConversationId other) {
-    return shared.isRestored.test(other)
-        && Optional.ofNullable(shared.store.view(other))
-            .filter(it -> !it.standing().isForked())
-            .filter(it -> announcedAtMillis(it) < announcedAtMillis(view()))
-            .isPresent();
-  }
-
-  private static long announcedAtMillis(View part) {
-    return part.origin()
-        .predecessor()
-        .flatMap(Control.Predecessor::notice)
-        .map(RestoreNotice::atMillis)
-        .orElse(Long.MIN_VALUE);
-  }
-
   /** For the founding record, however it was verified. */
   public void onFounded(Control.Found found) {
     KnownSuccessor.onFounded(id, found, shared.store);
@@ -283,12 +248,16 @@ public final class ConversationState {
 
   /** Whether the authority has said that it goes on in a successor. A proved fork never does. */
   public boolean isRestored() {
-    return shared.isRestored.test(id) && !view().standing().isForked();
+    return shared.parts.isRestored(id) && !view().standing().isForked();
   }
 
   /** An earlier part of which the device must learn more before it seals or grants anything. */
   public Optional<ConversationId> unexaminedPart() {
     return examinations().awaitedBefore(view());
+  }
+
+  public WardParts parts() {
+    return shared.parts;
   }
 
   public Examinations examinations() {
@@ -311,7 +280,7 @@ public final class ConversationState {
   }
 
   public boolean wasJoinedLater() {
-    return isRestored() && OldChain.wasJoinedLater(view(), user(), shared.store);
+    return isRestored() && shared.parts.wasJoinedLater(view(), user());
   }
 
   /** Whether there is anything to show: a chain, a founding on its way, or word of a chain. */

@@ -47,13 +47,12 @@ public record Examinations(UserId user, DeviceStore store) {
   /** The newest first. One who was added later has none until the device has fetched them. */
   private List<ConversationId> incomplete(View successor) {
     List<ConversationId> parts = new ArrayList<>(0);
-    for (OldChain chain = OldChain.of(successor, store).orElse(null);
-        chain != null
-            && (chain.successor().access().isFoundingMember(user)
-                || !chain.old().chain().isEmpty());
-        chain = OldChain.of(chain.old(), store).orElse(null)) {
-      if (!WitnessedLosses.of(chain.old().id(), store).complete()) {
-        parts.add(chain.old().id());
+    for (Seam seam : Seam.allBefore(successor, store)) {
+      if (!seam.successor().access().isFoundingMember(user) && seam.old().chain().isEmpty()) {
+        break;
+      }
+      if (!WitnessedLosses.of(seam.old().id(), store).complete()) {
+        parts.add(seam.old().id());
       }
     }
     return parts;
@@ -69,7 +68,7 @@ public record Examinations(UserId user, DeviceStore store) {
    * one whose removal was lost.
    */
   private boolean isVouchedFor(View part) {
-    if (OldChain.isNewcomer(user, part)) {
+    if (part.isNewcomer(user)) {
       return true;
     }
     Set<UserId> writers = new HashSet<>();

@@ -79,14 +79,6 @@ public record KnownSuccessor(
     return successor.isEmpty() && claims.isEmpty() && !refuted;
   }
 
-  /**
-   * The successor, or while the device has nothing to check them by, the first that claims to be.
-   */
-  public Optional<ConversationId> likeliest(View old) {
-    return successor.or(
-        () -> claims.stream().map(Claim::id).findFirst().filter(_ -> old.chain().isEmpty()));
-  }
-
   /** The successor first, and then those that it has displaced. */
   public List<ConversationId> sound() {
     return Stream.concat(successor.stream(), displaced.stream()).toList();

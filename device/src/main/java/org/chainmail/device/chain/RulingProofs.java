@@ -93,14 +93,11 @@ public final class RulingProofs {
     DeviceStore store = chain.store();
     boolean isForEarlier = Control.of(order.entry()) instanceof Control.EraseEarlier;
     List<View> newestFirst =
-        Stream.iterate(
-                Optional.of(chain.view()),
-                Optional::isPresent,
-                part ->
-                    part.filter(_ -> isForEarlier)
-                        .flatMap(it -> OldChain.of(it, store))
-                        .map(OldChain::old))
-            .map(Optional::orElseThrow)
+        Stream.concat(
+                Stream.of(chain.view()),
+                Seam.allBefore(chain.view(), store).stream()
+                    .filter(_ -> isForEarlier)
+                    .map(Seam::old))
             .toList();
     Optional<LateErasure.Placed> release =
         newestFirst.stream().flatMap(part -> releaseIn(part, chain)).findFirst();

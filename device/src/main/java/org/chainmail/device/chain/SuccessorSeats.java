@@ -1,6 +1,8 @@
 package org.chainmail.device.chain;
 
 import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
@@ -28,11 +31,42 @@ public final class SuccessorSeats {
 
   /** At the head. The keeper is seated anew by the policy, and the unconfirmed by an admin. */
   public static List<Control.Seat> of(ConversationState old) {
-    return of(old.view().with(old.roster()));
+    return confirmed(listed(old.view().access()), old.roster().cutoffs());
   }
 
-  static List<Control.Seat> of(View old) {
-    return confirmed(listed(old.access()), old.roster().cutoffs());
+  /** As a successor's founding lists them: by length of service at an index, and then by login. */
+  public static List<Control.Seat> bySeniority(List<Control.Seat> seats, long index, View old) {
+    List<UserId> founders =
+        old.access().charter().restored().map(Charter.Restored::seniority).orElse(List.of());
+    Map<UserId, Long> admissions = admissionsThrough(index, old);
+    Comparator<UserId> order =
+        Comparator.<UserId>comparingLong(user -> admissions.getOrDefault(user, 0L))
+            .thenComparingInt(
+                user -> admissions.getOrDefault(user, 0L) == 0 ? founders.indexOf(user) : 0)
+            .thenComparing(Comparator.naturalOrder());
+    return seats.stream().sorted(Comparator.comparing(Control.Seat::user, order)).toList();
+  }
+
+  private static Map<UserId, Long> admissionsThrough(long index, View old) {
+    Map<UserId, Long> admissions =
+        new HashMap<>(
+            Maps.filterValues(
+                Maps.transformValues(old.access().members(), Access.Member::admittedAt),
+                at -> at <= index));
+    old.roster().steps().stream()
+        .filter(step -> step.index() <= index)
+        .forEach(step -> step.admitted().forEach(user -> admissions.put(user, step.index())));
+    return admissions;
+  }
+
+  /** A device whose steps do not go back to the founding cannot place those who have left since. */
+  private static boolean areBySeniority(List<Control.Seat> seats, long index, View old) {
+    Set<UserId> onRecord = admissionsThrough(index, old).keySet();
+    List<Control.Seat> placed =
+        seats.stream()
+            .filter(seat -> old.roster().isFromFounding() || onRecord.contains(seat.user()))
+            .toList();
+    return placed.equals(bySeniority(placed, index, old));
   }
 
   /**
@@ -54,13 +88,13 @@ public final class SuccessorSeats {
   /**
    * For a device whose chain has reached the entry that the claim cites. A closed chain cannot
    * settle what a revoked device did too late, so the founder may doubt any of that. What this
-   * device doubts and the founder did not is left to {@link LostRights}.
+   * device doubts and the founder did not is left to {@link WantedRoster}.
    */
   public static boolean bearOut(
-      KnownSuccessor.Claim claim, Control.Predecessor.Terms terms, ConversationState old) {
+      KnownSuccessor.Claim claim, Control.Predecessor citation, ConversationState old) {
     long cited = claim.lastAgreed().index();
     List<Control.Seat> seats = claim.seats();
-    if (terms == Control.Predecessor.Terms.KEEPER_FIRST) {
+    if (citation.terms() == Control.Predecessor.Terms.KEEPER_FIRST) {
       if (seats.isEmpty() || !isGuestsSeat(seats.getFirst(), cited, old)) {
         return false;
       }
@@ -81,6 +115,7 @@ public final class SuccessorSeats {
     Cutoffs strictest = Cutoffs.doubting(steps, step -> isRevoked.test(step.device()));
     Cutoffs mildest = Cutoffs.doubting(steps, _ -> false);
     return (held == null || held.equals(claim.lastAgreed().hash()))
+        && (!citation.bySeniority() || areBySeniority(seats, cited, old.view()))
         && covers(claimed, rights(confirmed(listed, strictest)))
         && covers(rights(confirmed(listed, mildest)), claimed);
   }

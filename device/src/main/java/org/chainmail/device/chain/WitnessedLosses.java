@@ -1,12 +1,15 @@
 package org.chainmail.device.chain;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -34,7 +37,7 @@ public record WitnessedLosses(
       new WitnessedLosses(List.of(), List.of(), 0, false, 0, false);
   private static final String NOTE = "losses/";
 
-  public record Demotion(long index, UserId user) {}
+  public record Demotion(long index, UserId user, Optional<Control.CatchUp> catchUp) {}
 
   public static WitnessedLosses of(ConversationId old, DeviceStore store) {
     return store.note(NOTE + old, WitnessedLosses::read).orElse(UNASKED);
@@ -59,7 +62,10 @@ public record WitnessedLosses(
         if (!change.removed().isEmpty()) {
           removed.put(change.head(), new Warrant.LostRemoval(change.previous(), change.entry()));
         }
-        change.demoted().forEach(user -> demoted.add(new Demotion(change.index(), user)));
+        change
+            .demoted()
+            .forEach(
+                user -> demoted.add(new Demotion(change.index(), user, change.change().catchUp())));
       }
     }
     return new WitnessedLosses(
@@ -89,24 +95,33 @@ public record WitnessedLosses(
     return removals.stream().filter(lost -> lost.head().index() >= index).toList();
   }
 
-  List<UserId> demotedAfter(long index) {
-    return demotions.stream().filter(each -> each.index > index).map(Demotion::user).toList();
+  List<Demotion> demotionsAfter(long index) {
+    return demotions.stream().filter(each -> each.index > index).toList();
   }
 
   public void save(ConversationId old, DeviceStore store) {
     Encoder out = new Encoder().list(removals, Warrant::write);
     out.list(demotions, (each, o) -> each.user.write(o.u64(each.index)));
-    store.putNote(
-        NOTE + old, out.u64(knownThrough).bool(complete).u64(holdIndex).bool(unanswered).toBytes());
+    out.u64(knownThrough).bool(complete).u64(holdIndex).bool(unanswered);
+    if (demotions.stream().anyMatch(each -> each.catchUp.isPresent())) {
+      demotions.forEach(each -> out.optional(each.catchUp, Control.CatchUp::write));
+    }
+    store.putNote(NOTE + old, out.toBytes());
   }
 
   private static WitnessedLosses read(Decoder in) {
+    List<Warrant.LostRemoval> removals = in.list(d -> (Warrant.LostRemoval) Warrant.read(d));
+    List<Demotion> demotions =
+        new ArrayList<>(in.list(d -> new Demotion(d.u64(), UserId.read(d), Optional.empty())));
+    long knownThrough = in.u64();
+    boolean complete = in.bool();
+    long holdIndex = in.hasMore() ? in.u64() : 0;
+    boolean unanswered = in.hasMore() && in.bool();
+    if (in.hasMore()) {
+      demotions.replaceAll(
+          each -> new Demotion(each.index, each.user, in.optional(Control.CatchUp::read)));
+    }
     return new WitnessedLosses(
-        in.list(d -> (Warrant.LostRemoval) Warrant.read(d)),
-        in.list(d -> new Demotion(d.u64(), UserId.read(d))),
-        in.u64(),
-        in.bool(),
-        in.hasMore() ? in.u64() : 0,
-        in.hasMore() && in.bool());
+        removals, List.copyOf(demotions), knownThrough, complete, holdIndex, unanswered);
   }
 }

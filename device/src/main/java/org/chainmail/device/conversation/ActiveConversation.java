@@ -11,9 +11,9 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.chain.Waiters;
+import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.content.Timeline;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.host.Callback;
@@ -226,10 +226,7 @@ public final class ActiveConversation
 
   private void takeKeysFromSuccessor() {
     if (state.isRestored()) {
-      KnownSuccessor.of(state.id(), state.store())
-          .likeliest(state.view())
-          .map(all::view)
-          .ifPresent(keys::takeFrom);
+      state.parts().likeliestAfter(state.view()).map(all::view).ifPresent(keys::takeFrom);
     }
   }
 
@@ -307,6 +304,8 @@ public final class ActiveConversation
     }
     if (entries.getLast().changesRoster()) {
       inspect();
+    } else if (entries.stream().anyMatch(StoredEntry::changesRoster)) {
+      device.sending().warrants().tellConflicts(state);
     }
   }
 
@@ -325,7 +324,7 @@ public final class ActiveConversation
     return known
         .successor()
         .map(all::view)
-        .map(next -> LostRights.in(next, state.store()).isBeyondRepair())
+        .map(next -> WantedRoster.in(next, state.store()).isBeyondRepair())
         .orElseGet(() -> known.refuted() || isTurnedAway());
   }
 
@@ -343,6 +342,7 @@ public final class ActiveConversation
   /** Has whatever the authority's word calls for posted, without waiting for a send. */
   public void inspect() {
     safekeeping.heedPolicy();
+    device.sending().warrants().tellConflicts(state);
     if (device.sending().warrants().areDue(state)) {
       outbox().inspect();
     } else if (device.sending().warrants().needSuccessor(state) && !state.hasPendingSends()) {
@@ -387,7 +387,7 @@ public final class ActiveConversation
     return (gap.isClosed() || state.isRestored())
         && !state.readsAll()
         && (!device.features().isCaughtUp()
-            || !KnownSuccessor.of(state.id(), state.store()).claims().isEmpty());
+            || state.parts().mayBeSeatedAfter(state.id(), state.user()));
   }
 
   @Override

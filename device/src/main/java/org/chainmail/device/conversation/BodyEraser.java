@@ -9,6 +9,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
@@ -26,7 +27,7 @@ import org.chainmail.protocol.Kind;
  */
 public record BodyEraser(
     ActiveConversations conversations,
-    Successors successors,
+    WardParts wardParts,
     HeadChecks heads,
     Steps steps,
     DeviceStore store,
@@ -103,7 +104,7 @@ public record BodyEraser(
       startNext(id, was);
       then.run();
     } else if (was.waiting.isPresent() && version() >= was.dueDay && !mustKeep(id)) {
-      askWitness(id, successors.line(id).iterator(), then);
+      askWitness(id, wardParts.line(id).iterator(), then);
     } else {
       then.run();
     }
@@ -130,7 +131,7 @@ public record BodyEraser(
 
   private boolean showsNothingNew(Kept kept, ConversationId part) {
     ConversationState state = conversations.get(part).state;
-    Optional<ConversationId> next = successors.successorOf(part);
+    Optional<ConversationId> next = wardParts.successorOf(part);
     // A hold that a restore lost is placed again in the successor, and lifted there.
     boolean lacksHold =
         kept.holdIndex() > state.view().head().index()
@@ -175,7 +176,7 @@ public record BodyEraser(
    * What the device lacks may be a hold. A fork is never current, and its messages are evidence.
    */
   private boolean mustKeep(ConversationId id) {
-    List<ConversationId> line = successors.line(id);
+    List<ConversationId> line = wardParts.line(id);
     View newest = conversations.get(line.getLast()).state.view();
     return !line.stream().allMatch(part -> conversations.get(part).gap.isCurrent())
         || LostHolds.binds(newest, store);
@@ -194,7 +195,7 @@ public record BodyEraser(
    * A relay can lengthen a restored chain for ever, with the help of any admin that it once had.
    */
   private boolean isFromFormerRuler(StoredEntry order) {
-    List<ConversationId> line = successors.line(order.entry().header().conversation());
+    List<ConversationId> line = wardParts.line(order.entry().header().conversation());
     return line.size() > 1
         && conversations
             .get(line.get(1))

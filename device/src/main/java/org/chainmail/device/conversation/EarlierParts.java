@@ -9,7 +9,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.keys.EarlierKeys;
@@ -111,7 +110,7 @@ final class EarlierParts {
   }
 
   private boolean isDue() {
-    return OldChain.isNewcomer(state.user(), state.view())
+    return state.view().isNewcomer(state.user())
         && !state.view().standing().isForked()
         && !state.store().note(NOTE + state.id(), Decoder::u64).equals(Optional.of(version()));
   }

@@ -13,6 +13,7 @@ import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.content.Partners;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.RevocationWatch;
@@ -38,7 +39,7 @@ public record Summaries(
     RevocationWatch revocationWatch,
     HeadChecks heads,
     KnownDecrees decrees,
-    Successors successors,
+    WardParts wardParts,
     Warrants warrants) {
 
   public Summary of(ActiveConversation conversation) {
@@ -62,18 +63,18 @@ public record Summaries(
         view.origin().predecessor(),
         charterOf(view),
         duty,
-        successors.noticeFor(view),
-        successors.successorOf(view.id()),
+        wardParts.noticeFor(view),
+        wardParts.successorOf(view.id()),
         status(conversation, view));
   }
 
   /** A hold is placed and lifted in the newest part, for all of them. */
   private Charter charterOf(View view) {
     Charter own = view.access().charter();
-    return successors
+    return wardParts
         .successorOf(view.id())
-        .map(next -> successors.store().view(successors.line(next).getLast()))
-        .map(newest -> own.withHeld(LostHolds.binds(newest, successors.store())))
+        .map(next -> wardParts.store().view(wardParts.line(next).getLast()))
+        .map(newest -> own.withHeld(LostHolds.binds(newest, wardParts.store())))
         .orElse(own);
   }
 
@@ -184,7 +185,7 @@ public record Summaries(
         outbox.filter(Outbox::isFrozen).isPresent()
             || conversation.gap.isRolledBack()
             || nodes.isClosed(state.id().shard());
-    if (successors.noticeFor(view).isPresent() ? conversation.hasFalseSuccessor() : closed) {
+    if (wardParts.noticeFor(view).isPresent() ? conversation.hasFalseSuccessor() : closed) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     if (nodes.isClosed(state.id().shard()) && !state.isRestored() && !view.standing().isForked()) {

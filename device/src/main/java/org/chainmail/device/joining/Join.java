@@ -19,7 +19,7 @@ import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.EntryProof;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.host.Host;
@@ -279,7 +279,7 @@ public final class Join {
       throw new BrokenChain(
           checkpoint, "its checkpoint's signer cannot be traced to the founding record");
     }
-    if (OldChain.wasFollowed(founding.get(), state.store())) {
+    if (Seam.wasFollowed(founding.get(), state.store())) {
       gap.abandonJoin(); // A checkpoint would hide what a revoked device did before it.
       return;
     }

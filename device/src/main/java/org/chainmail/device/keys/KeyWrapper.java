@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.LostRights;
+import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
@@ -88,7 +88,7 @@ public record KeyWrapper(
       ConversationState state, List<Certificate> devices, Predicate<UserId> isMember) {
     Set<Hash> revokedHere = state.view().access().revoked();
     Cutoffs cutoffs = state.roster().cutoffs();
-    Set<UserId> intruders = LostRights.in(state.view(), state.store()).intruders();
+    Set<UserId> intruders = WantedRoster.in(state.view(), state.store()).intruders();
     // In a closed part no seat can be taken back, and a key opens only what its seater could read.
     Set<UserId> lapsed =
         state.isRestored() ? Set.of() : RotaSeats.lapsedIn(state.view(), revocations, decrees);

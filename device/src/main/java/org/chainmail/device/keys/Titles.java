@@ -7,7 +7,7 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.protocol.Control;
 
 /** Tells a title that a device cannot read from none. */
@@ -35,7 +35,7 @@ public final class Titles {
   /** A successor has its predecessor's, which decides where the length of the box does not. */
   private static boolean holdsTitle(byte[] sealed, View view, DeviceStore store) {
     return Sealing.holdsTitle(sealed)
-        && OldChain.of(view, store)
+        && Seam.before(view, store)
             .filter(_ -> Sealing.mayHoldOnlyKeys(sealed))
             .map(chain -> hasOne(chain.old(), store))
             .orElse(true);
@@ -48,7 +48,7 @@ public final class Titles {
 
   private static boolean isInDoubt(View view, DeviceStore store) {
     return !hasOne(view, store)
-        && OldChain.of(view, store)
+        && Seam.before(view, store)
             .filter(_ -> lockedBox(view, store).filter(Sealing::holdsTitle).isPresent())
             .filter(
                 chain ->
@@ -64,7 +64,7 @@ public final class Titles {
       return Optional.of(isLocked(part, store) ? View.UNREAD_TITLE : part.title());
     }
     // Whoever had the only key of a short-lived part may have left it.
-    return OldChain.of(part, store)
+    return Seam.before(part, store)
         .flatMap(chain -> toPassOn(chain.old(), store))
         .map(earlier -> part.rename().isPresent() ? View.UNREAD_TITLE : earlier);
   }

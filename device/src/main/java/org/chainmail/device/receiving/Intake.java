@@ -11,7 +11,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.LateErasures;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.keys.Epochs;
@@ -355,7 +355,7 @@ public final class Intake {
         access = access.after(entry.header(), Control.of(entry), stored.head());
       }
       if (stored.index() == 0
-          && OldChain.wasFollowed((Control.Found) Control.of(entry), state.store())) {
+          && Seam.wasFollowed((Control.Found) Control.of(entry), state.store())) {
         roster = roster.following();
       }
       roster = roster.after(entry, stored.index(), before, access, verified.state(), news);

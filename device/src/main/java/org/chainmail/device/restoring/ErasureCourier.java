@@ -14,8 +14,8 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.conversation.ActiveConversations;
-import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.Requests;
@@ -28,16 +28,15 @@ import org.chainmail.protocol.LateErasure;
 public final class ErasureCourier {
 
   private final ActiveConversations conversations;
-  private final Successors successors;
+  private final WardParts wardParts;
   private final Requests requests;
   private final Multiset<ConversationId> underWay = HashMultiset.create();
   private final ListMultimap<ConversationId, Callback<Done>> waiting = ArrayListMultimap.create();
   private final Map<ConversationId, String> failures = new HashMap<>();
 
-  public ErasureCourier(
-      ActiveConversations conversations, Successors successors, Requests requests) {
+  public ErasureCourier(ActiveConversations conversations, WardParts wardParts, Requests requests) {
     this.conversations = conversations;
-    this.successors = successors;
+    this.wardParts = wardParts;
     this.requests = requests;
   }
 
@@ -47,7 +46,7 @@ public final class ErasureCourier {
     underWay.add(part);
     failures.remove(part);
     List<ConversationId> line =
-        Stream.concat(successors.before(holder).stream(), Stream.of(holder))
+        Stream.concat(wardParts.before(holder).stream(), Stream.of(holder))
             .dropWhile(id -> !id.equals(part))
             .skip(1)
             .toList();

@@ -77,6 +77,6 @@ final class Impasses {
     KnownSuccessor.Claim claim =
         new KnownSuccessor.Claim(founding.receipt().conversation(), cited, found.members());
     return cited.index() <= old.view().head().index()
-        && SuccessorSeats.bearOut(claim, found.terms(), old);
+        && SuccessorSeats.bearOut(claim, found.predecessor().orElseThrow(), old);
   }
 }

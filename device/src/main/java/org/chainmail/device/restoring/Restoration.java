@@ -12,19 +12,18 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
-import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Founder;
 import org.chainmail.device.conversation.Readiness;
-import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
@@ -43,6 +42,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -67,7 +67,7 @@ public final class Restoration implements ActiveConversation.Restorer {
   private final Readiness readiness;
   private final Founder founder;
 
-  private final Successors successors;
+  private final WardParts wardParts;
   private final Set<ConversationId> preparing = new HashSet<>(0);
   private final Impasses impasses;
 
@@ -90,7 +90,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     this.readiness = readiness;
     this.founder = founder;
     impasses = new Impasses(conversations, readiness);
-    successors = new Successors(decrees, store);
+    wardParts = new WardParts(decrees, store);
   }
 
   /** The device has met a founding with a notice, which may have come before the notice itself. */
@@ -158,7 +158,11 @@ public final class Restoration implements ActiveConversation.Restorer {
         Stream.concat(
                 known.sound().stream(),
                 ready.stream()
-                    .filter(claim -> SuccessorSeats.bearOut(claim, termsOf(claim.id()), old.state))
+                    .filter(
+                        claim ->
+                            citationIn(claim.id())
+                                .filter(cited -> SuccessorSeats.bearOut(claim, cited, old.state))
+                                .isPresent())
                     .map(KnownSuccessor.Claim::id))
             .distinct()
             .sorted(
@@ -176,21 +180,18 @@ public final class Restoration implements ActiveConversation.Restorer {
     sound.forEach(next -> conversations.get(next).state.markChanged());
   }
 
+  private Optional<Control.Predecessor> citationIn(ConversationId successor) {
+    return conversations.get(successor).state.view().origin().predecessor();
+  }
+
   private Control.Predecessor.Terms termsOf(ConversationId successor) {
-    Origin origin = conversations.get(successor).state.view().origin();
-    return origin
-        .predecessor()
+    return citationIn(successor)
         .map(Control.Predecessor::terms)
         .orElse(Control.Predecessor.Terms.NONE);
   }
 
   private long announcedAtMillis(ConversationId successor) {
-    return conversations
-        .get(successor)
-        .state
-        .view()
-        .origin()
-        .predecessor()
+    return citationIn(successor)
         .flatMap(Control.Predecessor::notice)
         .map(RestoreNotice::atMillis)
         .orElse(Long.MAX_VALUE);
@@ -324,13 +325,19 @@ public final class Restoration implements ActiveConversation.Restorer {
     KnownSuccessor known = KnownSuccessor.of(state.id(), store);
     List<Warrant.LostRemoval> lost =
         WitnessedLosses.of(state.id(), store).removalsAfter(view.head().index());
-    List<Control.Seat> seats = new ArrayList<>(SuccessorSeats.of(state));
+    List<Control.Seat> byLogin = SuccessorSeats.of(state);
+    List<Control.Seat> seats =
+        new ArrayList<>(
+            revocations.level().isAtLeast(Level.TWO)
+                ? SuccessorSeats.bySeniority(byLogin, view.head().index(), view)
+                : byLogin);
+    boolean bySeniority = !seats.equals(byLogin);
     // A hold must not have to wait until somebody else writes.
     boolean asGuest = view.access().charter().guest().equals(Optional.of(state.user()));
     if (asGuest) {
       seats.addFirst(new Control.Seat(state.user(), false));
     }
-    RestoreNotice notice = successors.noticeFor(view).orElse(null);
+    RestoreNotice notice = wardParts.noticeFor(view).orElse(null);
     String title = Titles.toPassOn(view, store).orElse(null);
     boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
     boolean wanted = terms == Control.Predecessor.Terms.REPLACING || lacksSuccessor(known);
@@ -357,7 +364,8 @@ public final class Restoration implements ActiveConversation.Restorer {
             view.head(),
             Hash.ZERO,
             Optional.of(notice),
-            asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : terms);
+            asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : terms,
+            bySeniority);
     List<EpochKey> earlier = EarlierKeys.of(view).stream().limit(Epochs.MOST_EARLIER_KEYS).toList();
     Founding founding =
         Founding.of(

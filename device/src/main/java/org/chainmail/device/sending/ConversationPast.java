@@ -1,13 +1,12 @@
 package org.chainmail.device.sending;
 
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.LostHolds;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
@@ -37,21 +36,15 @@ record ConversationPast(View newest, DeviceStore store) {
 
   /** False while an earlier part has yet to be fetched. */
   boolean isKnown() {
-    return earlier()
-        .allMatch(
-            it -> it.old().head().index() >= it.lastAgreed() && it.old().roster().isVerified());
+    return earlier().allMatch(Seam::isKnown);
   }
 
   private Stream<View> parts() {
-    return Stream.concat(Stream.of(newest), earlier().map(OldChain::old));
+    return Stream.concat(Stream.of(newest), earlier().map(Seam::old));
   }
 
-  private Stream<OldChain> earlier() {
-    return Stream.iterate(
-            OldChain.of(newest, store),
-            Optional::isPresent,
-            later -> later.flatMap(it -> OldChain.of(it.old(), store)))
-        .flatMap(Optional::stream);
+  private Stream<Seam> earlier() {
+    return Seam.allBefore(newest, store).stream();
   }
 
   private static boolean hadAKeeper(View part) {

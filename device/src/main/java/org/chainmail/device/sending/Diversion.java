@@ -29,7 +29,7 @@ public final class Diversion {
 
   /** None may overtake those that have yet to move here after a restore. */
   boolean awaitsOlderSends() {
-    boolean awaits = state.followsPendingSends();
+    boolean awaits = state.parts().followsPendingSends(state.view());
     if (awaits) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
     }

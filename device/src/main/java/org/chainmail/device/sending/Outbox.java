@@ -16,7 +16,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.host.SendWatcher;
@@ -520,8 +520,7 @@ public final class Outbox {
   private boolean stopAny(List<Outgoing> sends) {
     long now = steps.wallMillis();
     boolean changed = false;
-    boolean displaced =
-        OldChain.of(state.view(), store).filter(OldChain::goesOnElsewhere).isPresent();
+    boolean displaced = Seam.before(state.view(), store).filter(Seam::goesOnElsewhere).isPresent();
     nextExpiryMillis = Long.MAX_VALUE;
     for (Outgoing send : sends) {
       if (send.intent() instanceof Outgoing.Post post

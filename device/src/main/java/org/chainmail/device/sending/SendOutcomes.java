@@ -376,7 +376,7 @@ final class SendOutcomes {
     if (staying.isEmpty()) {
       return false;
     }
-    WardsQueue rest = WardsQueue.from(state.id(), store);
+    WardsQueue rest = WardsQueue.from(state);
     for (Outgoing send : staying) {
       // A removal does no harm twice, and what waits behind it was not written for those people.
       if (send.stopReason() == null
@@ -401,7 +401,7 @@ final class SendOutcomes {
 
   /** Moves sends that never left to the successor, among those that were queued there. */
   void moveAllTo(SendOutcomes next) {
-    WardsQueue waiting = WardsQueue.from(state.id(), store);
+    WardsQueue waiting = WardsQueue.from(state);
     Supplier<ForgottenEntries> there = Suppliers.memoize(() -> ForgottenEntries.in(next.state));
     for (Outgoing send : allPending()) {
       if (isInherited(send)) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.LostRights;
+import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
@@ -70,16 +70,17 @@ public record Warrants(
     if (state.roster().cutoffs().isUnconfirmed(state.user())) {
       return Optional.empty();
     }
-    Optional<Supplier<Optional<Control>>> lost = losses().toRepeat(state);
+    CatchUps catchUps = catchUps(state);
     // The admin for whom a lost removal waits may be a leaver, whose heir must then make it.
-    return lost.filter(repeat -> repeat.get().isPresent())
-        .or(() -> departures(state).map(Warrants::atOnce))
-        .or(() -> vacancy(state, devices))
-        .or(() -> lost)
-        .or(() -> losses().toUndo(state))
-        .or(() -> losses().toRestate(state))
+    return catchUps
+        .repeat()
+        .or(() -> departures(state))
+        .map(Warrants::atOnce)
+        .or(() -> vacancy(state, devices, catchUps.wanted))
+        .or(() -> catchUps.awaitsAdmin() ? Optional.of(Optional::empty) : Optional.empty())
+        .or(() -> catchUps.cut().or(catchUps::restatement).map(Warrants::atOnce))
         .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce))
-        .or(() -> losses().titleToRepeat(state).filter(_ -> !awaitDecree(state)));
+        .or(() -> catchUps.title().filter(_ -> !awaitDecree(state)));
   }
 
   /**
@@ -116,18 +117,35 @@ public record Warrants(
     return () -> Optional.of(control);
   }
 
-  private Losses losses() {
-    return new Losses(revocations, clock);
+  private CatchUps catchUps(ConversationState state) {
+    return new CatchUps(state, revocations, clock);
+  }
+
+  /**
+   * Tells an admin of the seats that a restore has left in doubt, once nothing else will settle
+   * them.
+   */
+  public void tellConflicts(ConversationState state) {
+    Access access = state.view().access();
+    if (access.charter().restored().isPresent()
+        && access.isAdmin(state.user())
+        && !state.isRestored()
+        && state.view().isTrusted()
+        && revocations.isCurrent(clock.nowMillis())) {
+      CatchUps catchUps = catchUps(state);
+      if (catchUps.repeat().isEmpty()) {
+        ConflictNotices.update(catchUps.wanted.conflicts(catchUps), state);
+      }
+    }
   }
 
   /** Whether someone who was removed before a restore is still a member, until an admin acts. */
   public boolean awaitAdmin(ConversationState state) {
-    return state.isMember()
-        && losses()
-            .toRepeat(state)
-            .or(() -> losses().toUndo(state))
-            .filter(due -> due.get().isEmpty())
-            .isPresent();
+    if (!state.isMember() || state.view().access().charter().restored().isEmpty()) {
+      return false;
+    }
+    CatchUps catchUps = catchUps(state);
+    return catchUps.awaitsAdmin() && catchUps.repeat().isEmpty();
   }
 
   private Optional<Control> departures(ConversationState state) {
@@ -148,7 +166,8 @@ public record Warrants(
   }
 
   /** Looking the heirs up shows which are services, and it is then asked again about the next. */
-  private Optional<Supplier<Optional<Control>>> vacancy(ConversationState state, Devices devices) {
+  private Optional<Supplier<Optional<Control>>> vacancy(
+      ConversationState state, Devices devices, WantedRoster wanted) {
     Cutoffs cutoffs = state.roster().cutoffs();
     Access access = state.view().access();
     Warrant.Vacancy vacancy =
@@ -160,7 +179,7 @@ public record Warrants(
     List<UserId> heirs =
         vacancy.heirsIn(access).stream()
             .filter(user -> !cutoffs.isUnconfirmed(user))
-            .filter(user -> !LostRights.in(state.view(), state.store()).intruders().contains(user))
+            .filter(user -> !wanted.intruders().contains(user))
             .toList();
     if (heirs.isEmpty()) {
       return Optional.empty();

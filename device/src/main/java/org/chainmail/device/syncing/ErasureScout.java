@@ -4,7 +4,6 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Gap;
-import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.Lookahead;
 import org.chainmail.device.chain.Verifier;
@@ -128,8 +127,9 @@ public final class ErasureScout {
 
   /** Until a former member has shown the shard her new seat, it serves nothing past her removal. */
   private boolean endsShortOfSuccessor() {
-    return KnownSuccessor.of(state.id(), state.store())
-        .likeliest(state.view())
+    return state
+        .parts()
+        .likeliestAfter(state.view())
         .map(state.store()::view)
         .flatMap(next -> next.access().charter().restored())
         .filter(restored -> restored.lastAgreed() > ahead.state().head().index())

@@ -15,9 +15,9 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.SoleConversations;
-import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
@@ -48,7 +48,7 @@ public record OnCallRoles(
     Trust trust,
     Steps steps,
     ActiveConversations conversations,
-    Successors successors,
+    WardParts wardParts,
     SoleConversations sole,
     KnownDecrees decrees,
     DirectoryLookups directory,
@@ -93,7 +93,7 @@ public record OnCallRoles(
         .filter(it -> goesOn(it) && isOwn(conversations.get(it.id()).state, role))
         .map(Summary::id)
         .sorted(Comparator.comparing(ConversationId::toString))
-        .map(id -> successors.line(id).getLast())
+        .map(id -> wardParts.line(id).getLast())
         .filter(newest -> !isForked(newest))
         .findFirst();
   }

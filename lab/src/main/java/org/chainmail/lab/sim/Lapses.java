@@ -46,13 +46,14 @@ final class Lapses {
     if (old == null || old.members().isEmpty()) {
       return List.of();
     }
+    Charter.Restored founded = now.charter().restored().orElseThrow();
     List<Control> since =
         audit.chains().getOrDefault(id, List.of()).stream()
             .skip(1)
             .filter(entry -> entry.header().kind() != Kind.MESSAGE)
             .map(Control::of)
+            .filter(control -> control.catchUp().filter(it -> isOnChain(it, founded)).isEmpty())
             .toList();
-    Charter.Restored founded = now.charter().restored().orElseThrow();
     List<Entry> lost =
         audit.chains().getOrDefault(founded.predecessor(), List.of()).stream()
             .skip(founded.lastAgreed() + 1)
@@ -82,6 +83,12 @@ final class Lapses {
       lapses.add("the legal hold");
     }
     return lapses;
+  }
+
+  /** Such an entry decides nothing, so the old chain still says what should hold. */
+  private boolean isOnChain(Control.CatchUp mark, Charter.Restored founded) {
+    return mark.part().equals(founded.predecessor())
+        && mark.index() < audit.chains().getOrDefault(mark.part(), List.of()).size();
   }
 
   private static boolean seats(Control control, UserId user) {

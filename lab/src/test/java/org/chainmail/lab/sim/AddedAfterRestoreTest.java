@@ -273,6 +273,23 @@ class AddedAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void soIsOneWhoWasAddedToTheSuccessorAndRemovedAgain() {
+    Control removal = new Control.Members(List.of(nurse.user()), List.of());
+    change(sister, removal);
+    switchOff(nurse);
+    send(doctor, "while she was away");
+    restoreAndGoOn();
+    add(nurse);
+    change(sister, removal);
+    nurse.start();
+    outcomes.clear();
+
+    post(nurse, Content.of("hello"));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
   @KnownIssue(failsAt = "the outsider's send")
   void soIsSomeoneWhoNeverWasOne() {
     restoreAndGoOn();

@@ -27,6 +27,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 
 /** A ward whose history may lie in several parts, and the ways of reading it. */
@@ -37,6 +38,10 @@ class RestorableWard extends SimulatedWard {
 
   RestorableWard(long seed) {
     super(seed);
+  }
+
+  RestorableWard(long seed, Level level) {
+    super(seed, level);
   }
 
   void post(SimulatedDevice device, Content content) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -12,7 +13,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -81,7 +81,6 @@ class RulingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "who inherits")
   void theHeirIsStillWhoeverHasServedLongest() {
     outcomeOf(doctor, seating(enrol("agency")));
     restoreAndGoOn();
@@ -156,7 +155,6 @@ class RulingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the rights that were saved last")
   void someoneWhoWasDemotedAndPromotedAgainEndsAsAnAdmin() {
     Control promotion =
         new Control.Members(List.of(), List.of(new Control.Seat(sister.user(), true)));
@@ -252,6 +250,30 @@ class RulingAfterRestoreTest extends DisasterWard {
     send(sister, "stopped");
     assertThat(wordsOn(enrolledAndSettled("sister")))
         .containsExactly("give dose", "stop dose", "stopped");
+  }
+
+  @Test
+  void aFounderCannotPutHerselfAheadOfThoseWhoHaveServedLonger() {
+    SimulatedDevice agency = enrol("agency");
+    outcomeOf(doctor, seating(agency));
+    restore(relay.backUp());
+    Summary old = summaryOn(agency, ward);
+    List<Control.Seat> seats =
+        Stream.of(agency, doctor, nurse, sister)
+            .map(it -> new Control.Seat(it.user(), it.equals(doctor)))
+            .toList();
+    Control.Predecessor cited =
+        new Control.Predecessor(
+            ward, old.head(), Hash.ZERO, old.restore(), Control.Predecessor.Terms.NONE, true);
+    NewConversation hers = new NewConversation("Ward 7", seats, Optional.of(cited));
+    agency.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
+    settle();
+    send(doctor, "stop dose");
+    world.runFor(Duration.ofMinutes(1));
+
+    leave(doctor);
+
+    assertThat(summaryOn(nurse, newestOn(nurse)).isAdmin(nurse.user())).isTrue();
   }
 
   @Test

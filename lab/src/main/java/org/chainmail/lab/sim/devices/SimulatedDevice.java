@@ -24,7 +24,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
-import org.chainmail.device.chain.LostRights;
+import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
@@ -170,7 +170,7 @@ public final class SimulatedDevice implements Program {
   /** Looks into the store, which tells the device nothing. */
   public Set<UserId> intrudersIn(ConversationId id) {
     return view(id)
-        .map(it -> LostRights.in(it, Objects.requireNonNull(host).store()).intruders())
+        .map(it -> WantedRoster.in(it, Objects.requireNonNull(host).store()).intruders())
         .orElse(Set.of());
   }
 

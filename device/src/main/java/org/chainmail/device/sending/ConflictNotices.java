@@ -1,0 +1,91 @@
+package org.chainmail.device.sending;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.Notice;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Notices;
+import org.chainmail.client.store.View;
+import org.chainmail.client.text.Legible;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Right;
+import org.chainmail.device.chain.Seam;
+import org.chainmail.device.chain.WantedRoster;
+import org.chainmail.device.chain.WardParts;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+
+/** Tells an admin, once, of each seat that a restore has left for her to settle. */
+final class ConflictNotices {
+  private static final String NOTE = "conflicts-told/";
+
+  /**
+   * A device that first looks after this long takes it that the admins have chosen the lesser
+   * right.
+   */
+  private static final Duration NEWS_FOR = Duration.ofDays(7);
+
+  private ConflictNotices() {}
+
+  /** It also withdraws the notices of those that have been settled. */
+  static void update(List<WantedRoster.Conflict> conflicts, ConversationState state) {
+    DeviceStore store = state.store();
+    ConversationId ward = Seam.allBefore(state.view(), store).getLast().old().id();
+    Map<String, WantedRoster.Conflict> open = new LinkedHashMap<>();
+    conflicts.forEach(
+        it ->
+            open.put(
+                "conflict-" + ward.toString().substring(0, 12) + "-" + it.user() + "-" + it.holds(),
+                it));
+    Optional<List<String>> told = store.note(NOTE + ward, in -> in.list(Decoder::name));
+    if (told.equals(Optional.of(List.copyOf(open.keySet())))) {
+      return;
+    }
+    store.putNote(
+        NOTE + ward, new Encoder().list(open.keySet(), (id, out) -> out.name(id)).toBytes());
+    for (String id : told.orElse(List.of())) {
+      if (open.remove(id) == null) {
+        Notices.dismiss(store, id);
+      }
+    }
+    long nowMillis = state.steps().wallMillis();
+    if (told.isPresent()
+        || WardParts.announcedAtMillis(state.view()) > nowMillis - NEWS_FOR.toMillis()) {
+      open.forEach(
+          (id, it) ->
+              state
+                  .listeners()
+                  .notice(
+                      new Notice(id, Notice.Kind.MEMBERS, describe(it, state.view()), nowMillis)));
+    }
+  }
+
+  private static String describe(WantedRoster.Conflict conflict, View ward) {
+    boolean isOut = conflict.holds() == Right.OUT;
+    String given = isOut ? "added" : "made an admin";
+    String what =
+        conflict
+            .giver()
+            .map(
+                giver ->
+                    "%s by %s before the relay was restored, and no admin now vouches for that"
+                        .formatted(given, giver))
+            .orElse(
+                "%s before the relay was restored, and has since been %s by a device that did not know"
+                    .formatted(isOut ? "removed" : "made a plain member", given));
+    return Legible.line(
+        "In %s, %s was %s. They stay %s unless an admin %s."
+            .formatted(
+                ward.title().isEmpty()
+                    ? ward.id().toString().substring(0, 12)
+                    : "“" + ward.title() + "”",
+                conflict.user(),
+                what,
+                isOut ? "out" : "a plain member",
+                isOut ? "adds them again" : "promotes them again"));
+  }
+}

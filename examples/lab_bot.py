@@ -1,26 +1,34 @@
 #!/usr/bin/env python3
 """Posts lab results to a ward, and repeats one when someone asks "result A1002".
 
-    lab_bot.py CONVERSATION_ID RESULTS_FILE POSITION_FILE CHAINMAIL [OPTION...]
+    lab_bot.py [--encoding NAME] CONVERSATION_ID RESULTS_FILE POSITION_FILE CHAINMAIL [OPTION...]
 
 Each line of the results is accession|patient|result|flag. The file may grow or be replaced while
 the bot runs. The bot may be killed at any moment and started again. It posts nothing twice, because
 each message's id follows from what caused it, and it misses no question, because its position
 passes one only once the answer is saved. Lines are best appended, or the file replaced in one move.
+
+The file may be rotated. While the bot is down, it must stay in its folder, under a name such as
+results.txt.1, results.txt.2.gz or results-20270108.txt. If it is not Unicode, name its encoding.
 """
 
+import argparse
+import codecs
 import contextlib
 import glob
+import gzip
 import hashlib
 import json
 import os
 import queue
+import re
 import subprocess
 import sys
 import threading
 import time
+import zlib
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import dropwhile
 from pathlib import Path
 from stat import S_IWUSR
@@ -37,6 +45,9 @@ REWRITE_SECONDS = 30
 RETRY_SECONDS = 30
 # Marks a Doubt in the journal.
 DOUBT = "doubt"
+# Marks a line in the journal that only keeps its place among its sample's, and is not posted again.
+UNCHANGED = "unchanged"
+BYTE_ORDER_MARKS = {codecs.BOM_UTF8: "utf-8-sig", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
 
 
 class Event(TypedDict, total=False):
@@ -66,6 +77,10 @@ class Result(NamedTuple):
 
 class Doubt(Result):
     """Says that a sample's last result has left the file, and claims no other in its place."""
+
+
+# The results of a sample that the ward has been told.
+Known = Callable[[str], list[Result]]
 
 
 class Pipe:
@@ -119,25 +134,27 @@ class Position:
 
 
 class ResultsFile:
-    def __init__(self, file: Path) -> None:
+    """It is held open, so that it can be finished wherever it is moved."""
+
+    def __init__(self, file: Path, encoding: str) -> None:
         self.file = file
+        self.encoding = encoding
+        self.opened = file.open("rb", buffering=0)
         self.version: tuple[int, ...] = ()
-        file.stat()  # A wrong path is an error at the start.
         self.reported: set[str] = set()
         self.still_seconds = 0.0
+        self.has_open_line = False
 
-    def read_if_changed(self, known: Callable[[str], list[Result]]) -> list[Result] | None:
-        try:
-            stat = self.file.stat()
-            self.still_seconds = abs(time.time() - stat.st_mtime)
-            still = self.still_seconds > STILL_SECONDS
-            version = (*identity(stat), still)
-            if version == self.version:
-                return None
-            lines = self.file.read_text(encoding="utf-8-sig", errors="replace").split("\n")
-        except FileNotFoundError:
-            return None  # It is being replaced.
+    def read_if_changed(self, known: Known) -> list[Result] | None:
+        stat = os.fstat(self.opened.fileno())
+        self.still_seconds = abs(time.time() - stat.st_mtime)
+        still = self.still_seconds > STILL_SECONDS
+        version = (*identity(stat), still)
+        if version == self.version:
+            return None
+        lines = self.lines()
         self.version = version
+        self.has_open_line = bool(lines[-1]) and not still
         results: list[Result] = []
         for number, line in enumerate(lines if still else lines[:-1], 1):
             match [field.strip() for field in line.split("|")]:
@@ -150,10 +167,29 @@ class ResultsFile:
                     is_cut = may_be_cut and known(critical.accession).count(critical) > results.count(critical)
                     is_critical = is_cut or flag.lower() == "critical"
                     results.append(critical._replace(critical=is_critical))
-                case _ if line not in self.reported:
+                case _ if line in self.reported:
+                    pass
+                case _ if "\ufffd" in line:
                     self.reported.add(line)
-                    report(f"line {number} of {self.file} is not accession|patient|result|flag in UTF-8")
+                    report(f"line {number} of {self.file} is not {self.encoding}. Name its encoding with --encoding")
+                case _:
+                    self.reported.add(line)
+                    report(f"line {number} of {self.file} is not accession|patient|result|flag")
         return results
+
+    def read_to_end(self, known: Known) -> list[Result] | None:
+        """Waits for a last line that has no newline, which must not be posted after the next file's."""
+        results = self.read_if_changed(known)
+        if self.has_open_line:
+            time.sleep(STILL_SECONDS + POLL_SECONDS)
+            return self.read_if_changed(known)
+        return results
+
+    def lines(self) -> list[str]:
+        self.opened.seek(0)
+        data = gzip.decompress(self.opened.read()) if self.file.suffix == ".gz" else self.opened.read()
+        encoding = next((name for mark, name in BYTE_ORDER_MARKS.items() if data.startswith(mark)), self.encoding)
+        return re.split(r"\r\n?|\n", data.decode(encoding, errors="replace"))
 
     def is_being_written(self) -> bool:
         """Whether a process has it open to write. Linux shows that for the processes of one's own user."""
@@ -169,6 +205,55 @@ class ResultsFile:
             return self.version[:3] != identity(self.file.stat())
         except FileNotFoundError:
             return True
+
+
+class Rotation:
+    """The file that has the name now, and those that had it before."""
+
+    def __init__(self, file: Path, encoding: str, first_start: Path) -> None:
+        self.file = file
+        self.encoding = encoding
+        self.current = ResultsFile(file, encoding)  # A wrong path is an error at the start.
+        self.previous: ResultsFile | None = None
+        first_start.open("a").close()
+        self.since_ns = first_start.stat().st_mtime_ns
+        stem, suffix, day = re.escape(file.stem), re.escape(file.suffix), r"[-_.]20\d\d-?\d\d-?\d\d[-_\d]*"
+        self.names = re.compile(rf"{stem}(?:{suffix}\.(\d{{1,3}})|{suffix}{day}|{day}{suffix})(?:\.gz)?")
+        self.read: set[tuple[int, int, int]] = set()
+
+    def move_on(self) -> ResultsFile | None:
+        """Gives the file that has just lost the name to another, if one has."""
+        with contextlib.suppress(FileNotFoundError):
+            if not os.path.samestat(self.file.stat(), os.fstat(self.current.opened.fileno())):
+                oldest, self.previous, self.current = self.previous, self.current, ResultsFile(self.file, self.encoding)
+                if oldest:
+                    oldest.opened.close()
+                return self.previous
+        return None
+
+    def earlier_listings(self, known: Known) -> Iterator[list[Result]]:
+        """Of the earlier files that have changed, oldest first."""
+        if self.previous:
+            yield self.previous.read_if_changed(known) or []
+        for *_, file, version in sorted(self.unread()):
+            self.read.add(version)
+            try:
+                rotated = ResultsFile(file, self.encoding)
+                with rotated.opened:
+                    yield rotated.read_to_end(known) or []
+            except FileNotFoundError:
+                self.read.remove(version)  # It has been renamed again.
+            except (OSError, EOFError, zlib.error) as problem:
+                report(f"{file} may hold results, but cannot be read: {problem}")
+
+    def unread(self) -> Iterator[tuple[int, int, Path, tuple[int, int, int]]]:
+        current = os.fstat(self.current.opened.fileno())
+        for name in filter(None, map(self.names.fullmatch, os.listdir(self.file.parent))):
+            file = self.file.with_name(name[0])
+            with contextlib.suppress(FileNotFoundError):
+                stat = file.stat()
+                if stat.st_mtime_ns >= self.since_ns and stat.st_ino != current.st_ino and identity(stat) not in self.read:
+                    yield stat.st_mtime_ns, -int(name[1] or 0), file, identity(stat)
 
 
 class Journal:
@@ -216,7 +301,12 @@ class Posts:
         # One whose fate was unknown may have been handed back since, so its last id is asked about first.
         self.doubted = set(self.failures)
         done = {ref for ref, saved in outcomes if saved}
+        self.failed = self.failures.keys() - done
+        self.last_refs: dict[Result, str] = {}
         for accession, text, critical, *has_outcome in map(json.loads, self.taken.earlier):
+            if has_outcome == [UNCHANGED]:
+                self.history[accession].append(Result(accession, text, critical))
+                continue
             waiting = self.waiting[accession]
             if waiting and self.failures[waiting[-1].ref]:
                 waiting.pop()  # A result that failed is tried anew only while it is the latest.
@@ -230,7 +320,8 @@ class Posts:
     def take(self, result: Result) -> Post:
         history = self.history[result.accession]
         history.append(result)
-        return Post(f"result {result.accession} {len(history) - 1}", result)
+        self.last_refs[result] = f"result {result.accession} {len(history) - 1}"
+        return Post(self.last_refs[result], result)
 
     def post_what_is_new(self, results: list[Result]) -> None:
         listed = by_sample(results)
@@ -240,13 +331,30 @@ class Posts:
             old[result.accession] -= 1
             if old[result.accession] < 0:
                 new.append(result)
-        self.post(new)
+        self.post(new, lambda line: self.still_stands(line, listed[line.accession]))
         if changed := [(sample, lines) for sample, lines in listed.items() if lines != self.last_listed.get(sample)]:
             self.listings.add(changed)
             self.last_listed.update(changed)
 
+    def post_missed(self, results: list[Result]) -> set[str]:
+        """Takes only what was never told, so an old file can be read again. Gives the samples that had any."""
+        told = Counter(line for sample in by_sample(results) for line in self.known(sample))
+        missed = []
+        for result in results:
+            told[result] -= 1
+            if told[result] < 0:
+                missed.append(result)
+        self.post(missed)
+        return {result.accession for result in missed}
+
+    def still_stands(self, line: Result, lines: list[Result]) -> bool:
+        """Whether the file had it before, and it is still the ward's last word on what it measures."""
+        is_old = lines.count(line) <= self.last_listed.get(line.accession, []).count(line)
+        rivals = [result for result in self.history[line.accession] if may_amend(result, line)]
+        return is_old and rivals[-1:] == [line] and self.last_refs[line] not in self.failed
+
     def count_told(self, accession: str, lines: list[Result]) -> int:
-        """A line is posted again, with those after it, if it has taken another's place or ends a doubt."""
+        """A line counts as new, with those after it, if it has taken another's place or ends a doubt."""
         known, before = self.known(accession), self.last_listed.get(accession, lines)
         told = overlap(known, lines)
         if any(line not in lines for line in before):
@@ -271,13 +379,23 @@ class Posts:
                 doubts.append(doubt)
         self.post(doubts)
 
-    def post(self, new: list[Result]) -> None:
-        if new:
-            self.taken.add([*result, DOUBT if isinstance(result, Doubt) else True] for result in new)
+    def post(self, new: list[Result], stands: Callable[[Result], bool] = lambda _: False) -> None:
+        records: list[object] = []
+        posts = []
         for result in new:
-            self.resting.pop(result.accession, None)
-            self.waiting[result.accession].append(self.take(result))
-            self.send_next(result.accession)
+            if stands(result):
+                records.append([*result, UNCHANGED])
+                self.history[result.accession].append(result)
+            else:
+                records.append([*result, DOUBT if isinstance(result, Doubt) else True])
+                posts.append(self.take(result))
+        if records:
+            self.taken.add(records)
+        for post in posts:
+            accession = post.result.accession
+            self.resting.pop(accession, None)
+            self.waiting[accession].append(post)
+            self.send_next(accession)
 
     def send_next(self, accession: str) -> None:
         if (waiting := self.waiting[accession]) and waiting[0].ref not in self.unsettled:
@@ -292,6 +410,7 @@ class Posts:
         accession = post.result.accession
         doubted = ref in self.doubted
         self.doubted.discard(ref)
+        (self.failed.discard if saved else self.failed.add)(ref)
         if saved or not doubted or len(self.waiting[accession]) > 1:
             self.outcomes.add([[ref, saved]])
             self.waiting[accession].popleft()
@@ -325,8 +444,8 @@ class Rewrites:
     long it stays so. The earlier result is therefore never posted as if it stood.
     """
 
-    def __init__(self, posts: Posts, file: ResultsFile) -> None:
-        self.file = file
+    def __init__(self, posts: Posts, files: Rotation) -> None:
+        self.files = files
         self.stalled = False
         self.whole = {sample: posts.known(sample) for sample in posts.history}
         self.held: dict[str, tuple[list[Result], float]] = {}
@@ -347,13 +466,38 @@ class Rewrites:
     def overdue(self) -> list[Result]:
         """The last line of each sample that has been held for too long to say nothing."""
         due = [sample for sample, (_, since) in self.held.items() if time.monotonic() - since > REWRITE_SECONDS]
-        was_stalled, self.stalled = self.stalled, bool(due) and self.file.is_being_written()
+        was_stalled, self.stalled = self.stalled, bool(due) and self.files.current.is_being_written()
         if self.stalled and not was_stalled:
             report(f"{', '.join(due)} went back to an earlier result, which waits while the file is open for writing")
         # A writer may have finished since the file was read.
-        if self.stalled or self.file.has_changed():
+        if self.stalled or self.files.current.has_changed():
             return []
         return [self.held.pop(sample)[0][-1] for sample in due]
+
+
+def post_results(files: Rotation, posts: Posts, rewrites: Rewrites) -> None:
+    if (moved := files.move_on()) and (last := moved.read_to_end(posts.known)) is not None:
+        posts.post_what_is_new(rewrites.pass_on(last, moved.still_seconds))
+    # Read first and posted last, so that a rotation just now cannot put an amendment before its result.
+    listed = files.current.read_if_changed(posts.known)
+    missed = {sample for earlier in files.earlier_listings(posts.known) for sample in posts.post_missed(earlier)}
+    rewrites.whole.update({sample: posts.known(sample) for sample in missed})
+    if listed is not None and not (missed and files.current.has_changed()):
+        posts.post_what_is_new(rewrites.pass_on(listed, files.current.still_seconds))
+    elif listed is not None:
+        files.current.version = ()
+    posts.post_doubts(rewrites.overdue())
+
+
+def analyte(result: Result) -> set[str]:
+    """The words before the number, as in "potassium 6.4 mmol/L". Empty if there is no number."""
+    measured = re.match(r"(.*?)\s[<>=+-]*\d", result.text.partition(": ")[2])
+    return set(re.findall(r"\w+", measured[1].lower())) if measured else set()
+
+
+def may_amend(one: Result, other: Result) -> bool:
+    ones, others = analyte(one), analyte(other)
+    return isinstance(one, Doubt) or not (ones and others and ones.isdisjoint(others))
 
 
 def is_worth_repeating(outcome: Event) -> bool:
@@ -423,19 +567,17 @@ class Answers:
             self.give(message, failures + 1)
 
 
-def main(conversation: str, results_file: str, position_file: str, *command: str) -> None:
-    results = ResultsFile(Path(results_file))
+def main(conversation: str, results_file: str, position_file: str, *command: str, encoding: str = "utf-8") -> None:
+    files = Rotation(Path(results_file), encoding, Path(f"{position_file}.started"))
     positions = {conversation: Position(Path(position_file))}
     pipe = Pipe(command[0], list(command[1:]), conversation)
     posts = Posts(pipe, position_file)
     answers = Answers(pipe, posts)
-    rewrites = Rewrites(posts, results)
+    rewrites = Rewrites(posts, files)
     pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
     while True:
-        if (listed := results.read_if_changed(posts.known)) is not None:
-            posts.post_what_is_new(rewrites.pass_on(listed, results.still_seconds))
-        posts.post_doubts(rewrites.overdue())
+        post_results(files, posts, rewrites)
         posts.repeat_what_failed()
         try:
             event = pipe.events.get(timeout=POLL_SECONDS)
@@ -475,7 +617,18 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
             positions[where].save()
 
 
+def known_encoding(name: str) -> str:
+    try:
+        return codecs.lookup(name).name
+    except LookupError as unknown:
+        raise argparse.ArgumentTypeError(unknown) from None
+
+
 if __name__ == "__main__":
-    if len(sys.argv) < 5:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("--encoding", type=known_encoding, default="utf-8")
+    parser.add_argument("words", nargs=argparse.REMAINDER)
+    given = parser.parse_args()
+    if len(given.words) < 4:
         sys.exit(__doc__)
-    main(*sys.argv[1:])
+    main(*given.words, encoding=given.encoding)

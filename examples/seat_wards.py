@@ -1,36 +1,58 @@
 #!/usr/bin/env python3
 """Keeps wards in step with the staff list, as an admin whom their members can see.
 
-    seat_wards.py STAFF_FILE STATE_FILE CHAINMAIL [OPTION...]
+    seat_wards.py [--encoding NAME] [--empty-ward above|none] STAFF_FILE STATE_FILE CHAINMAIL [OPTION...]
 
-The staff file is CSV in UTF-8, with columns headed login and ward (or department), and a row for
+The staff file is CSV, with columns headed login and ward (or department), and a row for
 each seat. "yes" in a column headed admin makes an admin. A ward that is new is founded. The program
 removes only people whom the list once had there, so whoever an admin added by hand stays. It
 dismisses no admin, and leaves alone a ward that the list no longer names. It may be killed at any
 moment and run again, and exits with 1 if anything is left undone.
 
+If the file is not Unicode, name its encoding. A ward of "-" is none. Merged cells are saved as
+empty ones, so --empty-ward says whether an empty ward is the one above, or none.
+
 Someone who enrols later gets a ward's key from a member's device. At first only this one may have
 it, so leave it online between runs: sleep infinity | chainmail pipe [OPTION...]
 """
 
+import argparse
+import codecs
 import csv
+import io
 import json
 import os
 import queue
+import re
 import secrets
 import subprocess
 import sys
 import threading
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import dropwhile
 from pathlib import Path
-from typing import TypedDict
+from typing import NamedTuple, TypedDict
 
 # For each ward its logins, and for each login whether it is to be an admin.
 Seats = dict[str, dict[str, bool]]
 
 # A removal is in force at once, but has no outcome while the witness is down.
 REMOVAL_SECONDS = 60
+
+BYTE_ORDER_MARKS = {codecs.BOM_UTF8: "utf-8-sig", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
+TITLE_ROWS = 100
+YES, NO = {"yes", "y", "true", "1", "x"}, {"", "no", "n", "false", "0", "-"}
+NO_WARD = re.compile(r"[-\u2013\u2014?]+|#?n/a|none|tb[acd]", re.IGNORECASE)
+DITTO = re.compile(r"\W+|[-(]?(ditt?o|dto|idem|same|((same )?as |see )?above)[-.)]?|-do-|do\.", re.IGNORECASE)
+OF_SEATS = re.compile(r"(?<![a-z])(ward|login|admin(istrator)?)s?(?![a-z]| phone)")
+
+
+class Row(NamedTuple):
+    line: str
+    title: str
+    login: str
+    admin: bool
 
 
 class Ward(TypedDict):
@@ -200,63 +222,117 @@ def as_login(text: str) -> str:
     return text.strip().replace("\u2019", "'").lower()
 
 
-def read_seats(file: Path, known: Mapping[str, Ward]) -> Seats:
+def read_text(file: Path, encoding: str) -> str:
+    data = file.read_bytes()
+    encoding = next((name for mark, name in BYTE_ORDER_MARKS.items() if data.startswith(mark)), encoding)
+    try:
+        return data.decode(encoding)
+    except UnicodeDecodeError as wrong:
+        line = wrong.object[: wrong.start].decode(encoding).count("\n") + 1
+        raise csv.Error(f"line {line} is not {encoding}. Save it as UTF-8, or name its --encoding") from None
+
+
+def find_headings(lines: list[str]) -> tuple[int, str, list[str]]:
+    """Their line, the separator and the headings. A title may stand above them."""
+    for number, line in enumerate(lines[:TITLE_ROWS], 1):
+        for separator in ",;\t|":
+            headings = [it.strip().lower() for it in next(csv.reader([line], delimiter=separator), [])]
+            if "login" in headings and {"ward", "department"} & {*headings}:
+                return number, separator, headings
+    raise csv.Error("it needs a column headed login, and one headed ward or department")
+
+
+def check_other_columns(headings: list[str], ward: str) -> None:
+    others = [it for place, it in enumerate(headings) if it not in (ward, "login", "admin") or it in headings[:place]]
+    for heading in others:
+        if OF_SEATS.search(heading) or heading.rstrip(" 0123456789") == ward:
+            raise csv.Error(f"its column {heading!r} would be passed over. Remove it, and give each seat a row")
+    if named := [repr(it) for it in others if it]:
+        print(f"These columns are not heeded: {', '.join(named)}", file=sys.stderr)
+
+
+def read_rows(text: str) -> tuple[list[Row], bool]:
+    """Also says whether the ward comes before the login."""
+    lines = io.StringIO(text, newline="").readlines()
+    start, separator, headings = find_headings(lines)
+    ward = "ward" if "ward" in headings else "department"
+    check_other_columns(headings, ward)
+    rows = []
+    reader = csv.reader(lines[start:], delimiter=separator, strict=True)
+    for cells in reader:
+        row = dict(zip(headings, cells))
+        line = f"line {start + reader.line_num}"
+        # Whoever a slip hides would be taken for having left the ward.
+        if len(cells) > len(headings):
+            raise csv.Error(f"{line} has more cells than there are headings")
+        if not any(map(str.strip, cells)) or [it.strip().lower() for it in cells] == headings:
+            continue
+        if not {ward, "login"} <= row.keys():
+            raise csv.Error(f"{line} has too few cells")
+        if any(separator in later for cell in cells for later in cell.splitlines()[1:]):
+            raise csv.Error(f"{line} ends a cell in quotes that seems to hold other rows")
+        title, admin = " ".join(row[ward].split()), row.get("admin", "").strip().lower()
+        if DITTO.fullmatch(title) and not NO_WARD.fullmatch(title):
+            raise csv.Error(f"{line} has {title!r} for a ward. Write its name out")
+        if admin not in YES | NO:
+            raise csv.Error(f"{line} has {admin!r} under admin, which is neither yes nor no")
+        rows.append(Row(line, title, as_login(row["login"]), admin in YES))
+    return rows, headings.index(ward) < headings.index("login")
+
+
+def fill_from_above(rows: list[Row]) -> None:
+    for place in range(1, len(rows)):
+        rows[place] = rows[place]._replace(title=rows[place].title or rows[place - 1].title)
+
+
+def check_empty_wards(rows: list[Row], is_by_ward: bool) -> None:
+    """Cells are merged in a list that is grouped by ward. In any other, each empty one is still named."""
+    empty = [row for row in rows if row.login and not row.title]
+    under_a_ward = [row for row in dropwhile(lambda it: not it.title, rows) if row.login and not row.title]
+    repeats = any(row.title and row.title == below.title for row, below in zip(rows, rows[1:]))
+    if under_a_ward and (is_by_ward or (len(under_a_ward) >= max(2, len(rows) / 2) and not repeats)):
+        raise csv.Error(
+            f"{under_a_ward[0].line} names no ward, as if cells were merged."
+            " Say what it means with --empty-ward above or --empty-ward none"
+        )
+    for row in empty:
+        print(f"{row.line} seats {row.login} nowhere. If cells are merged, add --empty-ward above", file=sys.stderr)
+
+
+def read_seats(text: str, known: Mapping[str, Ward], empty_ward: str) -> Seats:
+    rows, is_by_ward = read_rows(text)
+    if empty_ward == "above":
+        fill_from_above(rows)
+    elif empty_ward == "none":
+        rows = [row for row in rows if row.title]
     seats: Seats = defaultdict(dict)
-    half_rows: dict[str, tuple[str, str]] = {}
-    named: list[str] = []
-    with file.open(encoding="utf-8-sig", newline="") as text:
-        first = text.readline()
-        separator = max(",;\t", key=first.count)
-        headings = [it.strip().lower() for it in next(csv.reader([first], delimiter=separator), [])]
-        ward = next((it for it in ("ward", "department") if it in headings), None)
-        if ward is None or "login" not in headings:
-            sys.exit(f"{file} needs a column headed login, and one headed ward or department")
-        rows = csv.reader(text, delimiter=separator, strict=True)
-        for cells in rows:
-            row = dict(zip(headings, cells))
-            line = f"line {rows.line_num + 1}"
-            # Whoever a slip hides would be taken for having left the ward.
-            if len(cells) > len(headings):
-                raise csv.Error(f"{line} has more cells than there are headings")
-            if not any(map(str.strip, cells)):
-                continue
-            if not {ward, "login"} <= row.keys():
-                raise csv.Error(f"{line} has too few cells")
-            if any(separator in later for cell in cells for later in cell.splitlines()[1:]):
-                raise csv.Error(f"{line} ends a cell in quotes that seems to hold other rows")
-            title, login = " ".join(row[ward].split()), as_login(row["login"])
-            named.append(title)
-            if title and login:
-                admin = row.get("admin", "").strip().lower() == "yes"
-                seats[title][login] = admin or seats[title].get(login, False)
-            else:
-                half_rows[line] = title, login
+    for _, title, login, admin in rows:
+        if title and login and not NO_WARD.fullmatch(title):
+            seats[title][login] = admin or seats[title].get(login, False)
     spellings: dict[str, str] = {}
     for title in seats:
         if (other := spellings.setdefault(title.casefold(), title)) != title:
             raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
     founded = {title.casefold(): title for title in known}
     seats = {title if title in known else founded.get(title.casefold(), title): them for title, them in seats.items()}
-    may_be_merged = not any(title and title == below for title, below in zip(named, named[1:]))
     leaving = [
         (title, login)
         for title in seats.keys() & known.keys()
         for login in {*map(as_login, known[title]["listed"])} - seats[title].keys()
     ]
-    for line, half in half_rows.items():
+    for half in (row for row in rows if not (row.title and row.login)):
         for title, login in leaving:
-            if (half[0].casefold(), half[1]) in ((title.casefold(), ""), ("", login)):
-                raise csv.Error(f"{line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
-        if half[1] and may_be_merged:
-            raise csv.Error(f"{line} names no ward, as if cells were merged. Name the ward in every row")
+            if (half.title.casefold(), half.login) in ((title.casefold(), ""), ("", login)):
+                raise csv.Error(f"{half.line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
+    check_empty_wards(rows, is_by_ward)
     return seats
 
 
-def main(staff_file: str, state_file: str, *command: str) -> None:
+def main(staff_file: str, state_file: str, *command: str, encoding: str = "utf-8", empty_ward: str = "") -> None:
     state = Path(state_file)
     wards: dict[str, Ward] = json.loads(state.read_bytes()) if state.exists() else {}
     try:
-        seats = read_seats(Path(staff_file), wards)
+        seats = read_seats(read_text(Path(staff_file), encoding), wards, empty_ward)
     except (OSError, UnicodeError, csv.Error) as problem:
         sys.exit(f"Nothing was changed, because {staff_file} cannot be read: {problem}")
     seating = Seating(Pipe(command[0], list(command[1:])), state, wards)
@@ -267,7 +343,19 @@ def main(staff_file: str, state_file: str, *command: str) -> None:
     sys.exit(1 if seating.troubled else status)
 
 
+def known_encoding(name: str) -> str:
+    try:
+        return codecs.lookup(name).name
+    except LookupError as unknown:
+        raise argparse.ArgumentTypeError(unknown) from None
+
+
 if __name__ == "__main__":
-    if len(sys.argv) < 4:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("--encoding", type=known_encoding, default="utf-8")
+    parser.add_argument("--empty-ward", choices=["above", "none"], default="")
+    parser.add_argument("words", nargs=argparse.REMAINDER)
+    given = parser.parse_args()
+    if len(given.words) < 3:
         sys.exit(__doc__)
-    main(*sys.argv[1:])
+    main(*given.words, encoding=given.encoding, empty_ward=given.empty_ward)

@@ -1,12 +1,15 @@
 package org.chainmail.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,10 +17,13 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The Python examples, with the test in the pipe's place, so that it can give rare outcomes. */
 class ExampleBotsTest {
@@ -26,6 +32,7 @@ class ExampleBotsTest {
   private static final String SAVED = "'outcome':'saved'";
   private static final String HIGH = "A1|Bed 9|K 6.4|critical\n";
   private static final String NORMAL = "A1|Bed 9|K 4.1|\n";
+  private static final Charset POLISH = Charset.forName("windows-1250");
 
   @TempDir Path folder;
   private Typed bot;
@@ -113,8 +120,8 @@ class ExampleBotsTest {
     startLabBot();
     assertThat(List.of(saveNext(), saveNext())).startsWith("A1 Bed 9: K 6.4");
     replaceWithWhatWasWrittenLongAgo(NORMAL + sodium);
-    assertThat(saveNext()).isEqualTo("A1 Bed 9: K 4.1");
     JsonNode unsettled = next("send");
+    assertThat(unsettled.get("text").asText()).isEqualTo("A1 Bed 9: K 4.1");
 
     bot.kill();
     replaceWithWhatWasWrittenLongAgo(HIGH + sodium + "B1|Bed 2|Na 135|\n");
@@ -137,9 +144,118 @@ class ExampleBotsTest {
     assertThat(saveNext()).isEqualTo("A1 Bed 9: K 4.1");
     Files.writeString(folder.resolve("results"), "A1|Bed 9|Cl 99|\n", StandardOpenOption.APPEND);
 
-    String next = saveNext();
-    assumeFalse(next.equals("A1 Bed 9: Na 140"), "a known issue, which the README lists");
-    assertThat(next).isEqualTo("A1 Bed 9: Cl 99");
+    assertThat(saveNext()).isEqualTo("A1 Bed 9: Cl 99");
+  }
+
+  @Test
+  void anAmendmentStillComesLastWhenTheLineThatItAmendsIsChanged() throws IOException {
+    postAResultAndItsAmendment();
+
+    replaceWithWhatWasWrittenLongAgo("A1|Bed 9|K 6.5|critical\n" + NORMAL);
+
+    assertThat(List.of(saveNext(), saveNext()))
+        .containsExactly("A1 Bed 9: K 6.5", "A1 Bed 9: K 4.1");
+  }
+
+  @Test
+  void aFileThatWasMovedAwayIsReadToItsEnd() throws IOException {
+    postAResultAndItsAmendment();
+
+    Path moved = Files.move(folder.resolve("results"), folder.resolve("archived"));
+    Files.writeString(moved, "B1|Bed 2|K 6.8|critical\n", StandardOpenOption.APPEND);
+    Files.writeString(folder.resolve("results"), "B1|Bed 2|K 4.0|\n");
+    assertThat(List.of(saveNext(), saveNext()))
+        .containsExactly("B1 Bed 2: K 6.8", "B1 Bed 2: K 4.0");
+
+    Files.writeString(moved, "C1|Bed 3|Na 118|critical\n", StandardOpenOption.APPEND);
+    assertThat(saveNext()).isEqualTo("C1 Bed 3: Na 118");
+  }
+
+  @Test
+  void filesThatWereRotatedWhileTheBotWasDownArePostedInOrder() throws IOException {
+    Files.writeString(folder.resolve("results.9"), "A1|Bed 9|from before the bot|\n");
+    Files.setLastModifiedTime(folder.resolve("results.9"), FileTime.fromMillis(0));
+    Files.writeString(folder.resolve("results"), HIGH);
+    startLabBot();
+    JsonNode first = next("send");
+    bot.kill();
+
+    try (var zipped = new GZIPOutputStream(Files.newOutputStream(folder.resolve("results.2.gz")))) {
+      zipped.write((HIGH + "A1|Bed 9|K 5.9|\n").getBytes(UTF_8));
+    }
+    Files.writeString(folder.resolve("results.1"), "A1|Bed 9|K 5.0|");
+    Files.writeString(folder.resolve("results"), NORMAL);
+    startLabBot();
+
+    assertThat(next("send").get("id")).isEqualTo(first.get("id"));
+    answer(first, SAVED);
+    for (String value : List.of("5.9", "5.0", "4.1")) {
+      assertThat(saveNext()).isEqualTo("A1 Bed 9: K " + value);
+    }
+    Files.move(folder.resolve("results.1"), folder.resolve("results.3"));
+    Files.writeString(folder.resolve("results"), "A1|Bed 9|K 4.0|\n", StandardOpenOption.APPEND);
+    assertThat(saveNext()).isEqualTo("A1 Bed 9: K 4.0");
+  }
+
+  @Test
+  void resultsAreReadInUnicodeOrInTheEncodingThatIsNamed() throws IOException {
+    Files.writeString(folder.resolve("results"), "A1|Łóżko 9|K 4.1|\r\n", POLISH);
+    startLabBot();
+    await().atMost(Typed.PATIENCE).until(() -> bot.err().contains("line 1"));
+    assertThat(bot.err()).contains("--encoding");
+    bot.kill();
+
+    startLabBot("--encoding", "cp1250");
+    assertThat(saveNext()).isEqualTo("A1 Łóżko 9: K 4.1");
+    Files.writeString(folder.resolve("results"), "\uFEFFB1|Łóżko 2|K 4.0|\r\n", UTF_16LE);
+    assertThat(saveNext()).isEqualTo("B1 Łóżko 2: K 4.0");
+  }
+
+  @Test
+  void seatingReadsUnicodeOrTheEncodingThatIsNamed() throws IOException {
+    String list = "Staff in January\r\n\r\nlogin;ward\r\nada;Położnictwo\r\n";
+    assertThat(seat(list, POLISH).exitsWith(1).err()).contains("line 4", "--encoding");
+
+    seat(list, POLISH, "--encoding", "cp1250");
+    assertThat(next("found").get("title").asText()).isEqualTo("Położnictwo");
+    bot.kill();
+    seat("\uFEFF" + list, UTF_16LE);
+    assertThat(next("found").get("title").asText()).isEqualTo("Położnictwo");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ward,login/Ward 7,ada/Ward 7,ben/Ward 8,cleo/,dan | line 5",
+        "login,ward/ada,Ward 7/ben,/cleo,Ward 8/dan, | line 3",
+        "login,ward/ada,Ward 7/ben,ditto | line 3",
+        "login,ward,admin/ada,Ward 7,deputy | deputy",
+        "login,ward,Second ward/ada,Ward 7,Ward 8 | second ward",
+        "login,ward,ward/ada,Ward 7,Ward 8 | 'ward'"
+      })
+  void seatingRefusesASlip(String rows, String named) throws IOException {
+    assertThat(seat(rows.replace('/', '\n'), UTF_8).exitsWith(1).err())
+        .contains("Nothing was changed", named);
+  }
+
+  @Test
+  void seatingTakesAShortListInWhichSomeoneHasNoWardAndSaysSo() throws IOException {
+    seat("login,ward\nada,Ward 7\nporter,\n", UTF_8);
+
+    assertThat(seated()).isEqualTo("[\"ada\"]");
+    assertThat(bot.exitsWith(0).err()).contains("line 3", "porter");
+  }
+
+  @Test
+  void seatingCanBeToldWhatAnEmptyCellMeans() throws IOException {
+    String list = "ward,login\nWard 7,ada\n,ben\nN/A,porter\n,cook\n";
+    seat(list, UTF_8, "--empty-ward", "above");
+    assertThat(seated()).isEqualTo("[\"ada\",\"ben\"]");
+    bot.exitsWith(0);
+
+    seat(list, UTF_8, "--empty-ward", "none");
+    assertThat(seated()).isEqualTo("[\"ada\"]");
   }
 
   @Test
@@ -239,8 +355,31 @@ class ExampleBotsTest {
     return send.get("text").asText();
   }
 
-  private void startLabBot() throws IOException {
-    start(EXAMPLES.resolve("lab_bot.py").toString(), "ward", "results", "position", "./launcher");
+  private void startLabBot(String... options) throws IOException {
+    startExample("lab_bot.py", options, "ward", "results", "position", "./launcher");
+  }
+
+  private Typed seat(String list, Charset encoding, String... options) throws IOException {
+    Files.deleteIfExists(folder.resolve("state"));
+    Files.writeString(folder.resolve("staff"), list, encoding);
+    startExample("seat_wards.py", options, "staff", "state", "./launcher");
+    return bot;
+  }
+
+  /** Who is added to the one ward that is founded. */
+  private String seated() throws IOException {
+    answer(next("found"), SAVED + ",'conversation':'ward'");
+    print(
+        "{'event':'status','ref':%s,'conversation':'ward','members':[],'admins':[]}"
+            .formatted(next("status").get("ref")));
+    JsonNode change = next("members");
+    answer(change, SAVED);
+    return change.get("add").toString();
+  }
+
+  private void startExample(String name, String[] options, String... words) throws IOException {
+    String script = EXAMPLES.resolve(name).toString();
+    start(ObjectArrays.concat(script, ObjectArrays.concat(options, words, String.class)));
   }
 
   private void start(String... words) throws IOException {

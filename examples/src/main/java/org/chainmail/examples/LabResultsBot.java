@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,17 +32,21 @@ public final class LabResultsBot {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** What the reader puts in the place of bytes that do not decode. */
-  private static final int NOT_UTF_8 = 0xfffd;
+  private static final int UNDECODED = 0xfffd;
 
   private LabResultsBot() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    if (args.length != 2) {
-      System.err.println("usage: LabResultsBot DEVICE_FOLDER CONVERSATION_ID < results");
+    if (args.length != 2 && args.length != 3) {
+      System.err.println("usage: LabResultsBot DEVICE_FOLDER CONVERSATION_ID [ENCODING] < results");
       System.exit(2);
     }
-    BufferedReader in =
-        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    Charset encoding = args.length == 3 ? Charset.forName(args[2], null) : StandardCharsets.UTF_8;
+    if (encoding == null) {
+      System.err.println("There is no encoding " + args[2] + ". Give one such as windows-1252.");
+      System.exit(2);
+    }
+    BufferedReader in = new BufferedReader(new InputStreamReader(System.in, encoding));
     boolean allSaved = true;
     Multiset<String> seen = HashMultiset.create();
     try (Device device = Device.open(Path.of(args[0]))) {
@@ -57,9 +62,10 @@ public final class LabResultsBot {
   private static boolean post(Conversation ward, String line, int timesBefore)
       throws InterruptedException {
     List<String> fields = Splitter.on('|').trimResults().splitToList(line);
-    if (fields.size() != 4 || line.indexOf(NOT_UTF_8) >= 0) {
+    if (fields.size() != 4 || line.indexOf(UNDECODED) >= 0) {
       System.out.println(
-          fields.getFirst() + " skipped: expected accession|patient|result|flag in UTF-8");
+          fields.getFirst()
+              + " skipped: expected accession|patient|result|flag, in UTF-8 or the ENCODING");
       return false;
     }
     Content result = Content.of(fields.get(1) + ": " + fields.get(2));

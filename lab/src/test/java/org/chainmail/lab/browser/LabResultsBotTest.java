@@ -2,6 +2,7 @@ package org.chainmail.lab.browser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ class LabResultsBotTest extends HospitalTest {
     assertThat(run(bot.home(), ward.id()))
         .containsExactly(
             "A1001 saved as #1", "A1002 saved as #2", "A1001 saved as #3", "A1001 saved as #4");
-    assertThat(run(bot.home(), ward.id()))
+    assertThat(run(bot.home(), ward.id(), "UTF-16"))
         .containsExactly(
             "A1001 saved as #1", "A1002 saved as #2", "A1001 saved as #3", "A1001 saved as #4");
 
@@ -47,11 +48,13 @@ class LabResultsBotTest extends HospitalTest {
             Content.of("Bed 4: sodium 139 mmol/L"));
   }
 
-  private List<String> run(Path home, ConversationId ward) throws Exception {
+  private List<String> run(Path home, ConversationId ward, String... encoding) throws Exception {
     List<String> command =
         new ArrayList<>(JavaCommand.of(LabResultsBot.class.getName(), Launch.DEFAULT));
     command.addAll(List.of(home.toString(), ward.toString()));
-    Path input = Files.writeString(dir.resolve("results"), RESULTS);
+    command.addAll(List.of(encoding));
+    Charset saved = encoding.length == 0 ? StandardCharsets.UTF_8 : Charset.forName(encoding[0]);
+    Path input = Files.writeString(dir.resolve("results"), RESULTS, saved);
     Process bot =
         new ProcessBuilder(command)
             .redirectInput(input.toFile())

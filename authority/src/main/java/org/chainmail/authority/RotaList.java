@@ -8,33 +8,30 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.chainmail.frames.Folding;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.wire.authority.ListRole;
-import org.jspecify.annotations.Nullable;
 
 /** The on-call roles in a {@link Sheet} that has a row for each role and person. */
 public final class RotaList {
   private static final List<String> ROLE =
       List.of("role", "oncallrole", "rota", "oncall", "dienst", "rolle", "garde");
 
-  /** A heading, or a word of one, that says when, or in which place, someone is on call. */
-  private static final Pattern DUTY_HEADING =
+  /** Headings that only describe a person. Any other may be meant to decide who is called. */
+  private static final Pattern DESCRIBING =
       Pattern.compile(
-          "(valid|oncall|shift|date)?(from|to|until|till|start|starts|end|ends|begin|finish)(date|time|at)?"
-              + "|dates?|days?|weekday|weeks?|weekend|wc|month|times?|when|period|shifts?|hours|nights?"
-              + "|von|bis|beginn|ende|datum|tag|woche|kw|schicht|du|au|debut|fin|jour|semaine"
-              + "|(holder|backup|deputy|reserve|standby|vertretung)(login|user|name)?"
-              + "|(first|second|third|1st|2nd|3rd)(oncall|call|line)|primary|secondary|patience");
+          "(display|full|staff|employee|first|given|fore|last|sur|family|vor|nach)?names?|(pre)?nom"
+              + "|e?mail(address)?|(job)?title|grade|band|department|dept|abteilung|speciali?ty"
+              + "|(staff|employee|payroll|personnel)(number|no|id)|notes?|comments?|remarks?");
+
+  private static final Set<String> NO_ROLE = Set.of("", "na", "none", "tba", "tbc", "tbd");
 
   /** "Primary phone" and "Night bleep" only say how to reach someone. */
   private static final Pattern CONTACT_WORD =
       Pattern.compile("(tele)?phone|tel|telefon|mobile|bleep|pager|ext|extension|site");
-
-  private static final Pattern DITTO = Pattern.compile("-?[\"'“”„〃]+-?");
 
   private static final Splitter WORDS = Splitter.onPattern("[^\\p{L}\\p{N}]+");
   private static final String MONTH =
@@ -56,26 +53,28 @@ public final class RotaList {
   private RotaList() {}
 
   /** A row with no role, or a ditto mark, continues the one above, as merged cells are saved. */
-  public static List<ListRole> read(Path file, @Nullable String userHeading) throws IOException {
+  public static List<ListRole> read(Path file, SheetFormat format) throws IOException {
+    String userHeading = format.userHeading();
     Sheet sheet =
         Sheet.read(
             file,
+            format,
             row ->
                 StaffColumns.hasUser(row, userHeading) && StaffColumns.find(row, null, ROLE) >= 0,
             "needs a column headed role, and one headed user, login or email. Name another with --user-column.");
-    int roleColumn = StaffColumns.find(sheet.headings(), null, ROLE);
-    int userColumn = StaffColumns.user(sheet.headings(), userHeading);
+    int roleColumn = StaffColumns.find(sheet.heededHeadings(), null, ROLE);
+    int userColumn = StaffColumns.user(sheet.heededHeadings(), userHeading);
     refuseSeconds(sheet, userColumn);
-    refuseSchedule(sheet, List.of(roleColumn, userColumn));
+    refuseUnknown(sheet, List.of(roleColumn, userColumn));
     Map<String, ListRole.Builder> roles = new LinkedHashMap<>();
     List<String> names = new ArrayList<>();
     sheet.forEach(
         userColumn,
         row -> {
           String written = StaffColumns.cell(row.cells(), roleColumn);
-          if (!written.isEmpty() && !DITTO.matcher(written).matches()) {
+          if (!written.isEmpty() && !Sheet.isDittoMark(written)) {
             names.add(written);
-            Vetting.checkDisplayName("the role", written);
+            checkRole(written);
           } else if (names.isEmpty()) {
             throw new AuthorityRefusal("it names no role");
           }
@@ -88,12 +87,20 @@ public final class RotaList {
     return roles.values().stream().map(ListRole.Builder::build).toList();
   }
 
+  private static void checkRole(String written) throws AuthorityRefusal {
+    Vetting.checkDisplayName("the role", written);
+    Sheet.refuseDitto(written);
+    if (NO_ROLE.contains(StaffColumns.key(written))) {
+      throw new AuthorityRefusal("\"%s\" names no role".formatted(written));
+    }
+  }
+
   /** Whoever is in a column that was passed over would never be called. */
   private static void refuseSeconds(Sheet sheet, int userColumn) throws IOException {
     List<String> logins = List.of(withoutNumber(sheet.headings().get(userColumn)));
     for (List<String> kind : List.of(ROLE, logins)) {
       List<String> rivals =
-          sheet.headings().stream().filter(it -> kind.contains(withoutNumber(it))).toList();
+          sheet.heededHeadings().stream().filter(it -> kind.contains(withoutNumber(it))).toList();
       if (rivals.size() > 1) {
         throw new IOException(
             "Nothing was changed. %s has columns headed \"%s\", and only one can count. Give it one column of roles and one of logins."
@@ -107,27 +114,20 @@ public final class RotaList {
   }
 
   /** Whoever wrote such columns expects them to decide who is called, and they would not. */
-  private static void refuseSchedule(Sheet sheet, List<Integer> used) throws IOException {
-    List<String> unused =
-        IntStream.range(0, sheet.headings().size())
-            .filter(column -> !used.contains(column) && isOfSchedule(sheet, column))
-            .mapToObj(column -> '"' + sheet.headings().get(column) + '"')
-            .toList();
-    if (!unused.isEmpty()) {
+  private static void refuseUnknown(Sheet sheet, List<Integer> used) throws IOException {
+    List<Integer> unknown =
+        sheet.columnsBeside(used).stream().filter(it -> !onlyDescribes(sheet, it)).toList();
+    if (!unknown.isEmpty()) {
       throw new IOException(
-          "Nothing was changed. %s has columns that cannot be used: %s. A rota lists only who may hold a role, and each of them takes it with 'chainmail oncall ROLE --take' or in the page. Remove those columns."
-              .formatted(sheet.file(), String.join(", ", unused)));
+          "Nothing was changed. %s has columns that cannot be used: %s. A rota lists only who may hold a role, and each of them takes it with 'chainmail oncall ROLE --take' or in the page. Remove those columns, or name each with --ignore-column."
+              .formatted(sheet.file(), sheet.quotedHeadings(unknown)));
     }
   }
 
-  private static boolean isOfSchedule(Sheet sheet, int column) {
+  private static boolean onlyDescribes(Sheet sheet, int column) {
     String heading = sheet.headings().get(column);
-    List<String> words = WORDS.splitToList(Folding.fold(heading));
-    return DUTY_HEADING.matcher(StaffColumns.key(heading)).matches()
-        || (words.stream().anyMatch(word -> DUTY_HEADING.matcher(word).matches())
-            && words.stream().noneMatch(word -> CONTACT_WORD.matcher(word).matches()))
-        || sheet.rows().stream()
-            .map(row -> Folding.fold(StaffColumns.cell(row.cells(), column)))
-            .anyMatch(cell -> DATE_OR_TIME.matcher(cell).find());
+    return (DESCRIBING.matcher(StaffColumns.key(heading)).matches()
+            || WORDS.splitToStream(Folding.fold(heading)).anyMatch(CONTACT_WORD.asMatchPredicate()))
+        && sheet.column(column).map(Folding::fold).noneMatch(DATE_OR_TIME.asPredicate());
   }
 }

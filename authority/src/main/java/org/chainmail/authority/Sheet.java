@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -30,13 +32,17 @@ import org.chainmail.wire.TextFiles;
  * A CSV file as a personnel department would save it: any usual separator, titles above the
  * headings, other columns and empty rows. Any row that is wrong stops the whole file.
  */
-record Sheet(Path file, List<String> headings, List<Row> rows) {
+record Sheet(Path file, SheetFormat format, List<String> headings, List<Row> rows) {
   private static final int MOST_BYTES = 128 << 20;
   private static final int MOST_ROWS = 2_000_000;
   private static final int TITLE_ROWS = 100;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern TOTAL =
       Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt)\\b[\\d :]*");
+  private static final Pattern DITTO_MARK = Pattern.compile("-?[\"'“”„〃]+-?");
+  private static final Pattern DITTO_WORD =
+      Pattern.compile(
+          "(?i)[-(]?(ditt?o|dto|idem|same|((same )?as |see )?above|wie oben|s\\. ?o)[-.)]?|-do-|do\\.");
   private static final CharMatcher QUOTE = CharMatcher.is('"');
   private static final int MISTAKES_SHOWN = 10;
 
@@ -75,14 +81,15 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   }
 
   /** {@code ifHeadless} follows the file's name in the error if no row passes for the headings. */
-  static Sheet read(Path file, Predicate<List<String>> areHeadings, String ifHeadless)
+  static Sheet read(
+      Path file, SheetFormat format, Predicate<List<String>> areHeadings, String ifHeadless)
       throws IOException {
-    String text = TextFiles.read(file, MOST_BYTES);
+    String text = textOf(file, format);
     Row headings = null;
     char separator = 0;
     for (char tried : SEPARATORS) {
       for (Row row : parse(text, tried, TITLE_ROWS)) {
-        if (areHeadings.test(row.cells)
+        if (areHeadings.test(format.heeded(row.cells))
             && (headings == null
                 || (tried != separator && row.cells.size() > headings.cells.size()))) {
           headings = row;
@@ -97,7 +104,52 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     if (rows.size() > MOST_ROWS) {
       throw new IOException(file + " has over " + MOST_ROWS + " rows");
     }
-    return new Sheet(file, headings.cells, rows.subList(rows.indexOf(headings), rows.size()));
+    return new Sheet(
+        file, format, headings.cells, rows.subList(rows.indexOf(headings), rows.size()));
+  }
+
+  private static String textOf(Path file, SheetFormat format) throws IOException {
+    try {
+      return TextFiles.read(file, MOST_BYTES, format.encoding());
+    } catch (TextFiles.WrongEncoding e) {
+      throw new IOException(
+          "Nothing was changed, because %s, or name its encoding, such as --encoding windows-1252 for Western Europe."
+              .formatted(e.getMessage()));
+    }
+  }
+
+  List<String> heededHeadings() {
+    return format.heeded(headings);
+  }
+
+  /** The other columns that hold anything, unless the operator has them ignored. */
+  List<Integer> columnsBeside(List<Integer> used) {
+    return IntStream.range(0, headings.size())
+        .filter(column -> !used.contains(column) && !format.ignores(headings.get(column)))
+        .filter(column -> column(column).anyMatch(cell -> !cell.isEmpty()))
+        .boxed()
+        .toList();
+  }
+
+  Stream<String> column(int column) {
+    return rows.stream().skip(1).map(row -> StaffColumns.cell(row.cells, column));
+  }
+
+  String quotedHeadings(List<Integer> columns) {
+    return columns.stream()
+        .map(it -> '"' + headings.get(it) + '"')
+        .collect(Collectors.joining(", "));
+  }
+
+  static boolean isDittoMark(String cell) {
+    return DITTO_MARK.matcher(cell).matches();
+  }
+
+  static void refuseDitto(String cell) throws AuthorityRefusal {
+    if (isDittoMark(cell) || DITTO_WORD.matcher(cell).matches()) {
+      throw new AuthorityRefusal(
+          "\"%s\" seems to stand for the cell above. Write that out".formatted(cell));
+    }
   }
 
   /** Gives each row that names somebody, and then fails with the lines of all that were refused. */
@@ -152,7 +204,7 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     return found;
   }
 
-  private static Optional<UserId> asLogin(String cell) {
+  static Optional<UserId> asLogin(String cell) {
     return MalformedException.orEmpty(() -> Optional.of(UserId.typed(cell)));
   }
 

@@ -80,6 +80,10 @@ record StaffColumns(
         find(headings, numberHeading, NUMBER));
   }
 
+  List<Integer> all() {
+    return List.of(user, wholeName, name, firstName, lastName, department, number);
+  }
+
   /** Beside a first name alone, "Name" means the surname, and beside a surname the first name. */
   String nameIn(List<String> row) {
     String whole = cell(row, wholeName);

@@ -2,12 +2,16 @@ package org.chainmail.authority;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
@@ -19,10 +23,17 @@ import org.jspecify.annotations.Nullable;
  * The people in a {@link Sheet}.
  *
  * @param userHeading the heading of the column that the user names came from
+ * @param gone those whom it marks as having left, who are not among the people
  * @param quotedLogins what could be logins inside rows of several lines, with each row's line
+ * @param remarks what the operator should hear of how it was read
  */
 public record StaffList(
-    Path file, String userHeading, List<Person> people, Map<String, Long> quotedLogins) {
+    Path file,
+    String userHeading,
+    List<Person> people,
+    Set<UserId> gone,
+    Map<String, Long> quotedLogins,
+    List<String> remarks) {
 
   /** The department or the staff number is absent if the list has no such column. */
   public record Person(
@@ -42,49 +53,85 @@ public record StaffList(
   /**
    * Reads the file.
    *
-   * @param userHeading the column of user names, if it has none of the usual headings
-   * @param nameHeading the same for display names
+   * @param nameHeading the column of display names, if it has none of the usual headings
    * @param numberHeading the same for staff numbers
    */
   public static StaffList read(
-      Path file,
-      @Nullable String userHeading,
-      @Nullable String nameHeading,
-      @Nullable String numberHeading)
+      Path file, SheetFormat format, @Nullable String nameHeading, @Nullable String numberHeading)
       throws IOException {
+    String userHeading = format.userHeading();
     Sheet sheet =
         Sheet.read(
             file,
+            format,
             row -> StaffColumns.hasUser(row, userHeading),
             "has no column headed %s. Name the right one with --user-column."
                 .formatted(userHeading == null ? "user, login or email" : userHeading));
     StaffColumns columns =
-        StaffColumns.of(file, sheet.headings(), userHeading, nameHeading, numberHeading);
+        StaffColumns.of(file, sheet.heededHeadings(), userHeading, nameHeading, numberHeading);
+    Departures departures =
+        new Departures(sheet, columns.all(), LocalDate.now(ZoneId.systemDefault()));
+    Map<UserId, Person> people = new LinkedHashMap<>();
+    Set<UserId> gone = new HashSet<>();
+    sheet.forEach(
+        columns.user(),
+        row -> {
+          if (departures.marksAsGone(row.cells())) {
+            Sheet.asLogin(StaffColumns.cell(row.cells(), columns.user())).ifPresent(gone::add);
+          } else {
+            add(person(row, columns), people);
+          }
+        });
+    gone.removeAll(people.keySet()); // One post of theirs has ended, and another has not.
     return new StaffList(
         file,
         sheet.headings().get(columns.user()),
-        people(sheet, columns),
-        sheet.quotedLogins(columns.user()));
+        List.copyOf(people.values()),
+        gone,
+        sheet.quotedLogins(columns.user()),
+        remarks(sheet, departures, gone.size()));
   }
 
-  /** Without a number, nothing tells a newcomer from a colleague who had their login and name. */
+  private static List<String> remarks(Sheet sheet, Departures departures, int gone) {
+    List<String> remarks = new ArrayList<>();
+    if (gone > 0) {
+      remarks.add(
+          "Marked as gone under %s, and so taken as not listed: %d."
+              .formatted(sheet.quotedHeadings(departures.heeded()), gone));
+    }
+    if (!departures.passedOver().isEmpty()) {
+      remarks.add(
+          "These columns are not heeded, even if they say that someone has gone: %s."
+              .formatted(sheet.quotedHeadings(departures.passedOver())));
+    }
+    return remarks;
+  }
+
+  /** Those whom nothing tells from a newcomer who has their login and name. */
+  public List<Person> unnumbered() {
+    ListedNumbers numbers = new ListedNumbers(people);
+    return people.stream().filter(person -> numbers.flawOf(person).isPresent()).toList();
+  }
+
   public void requireNumbers() throws IOException {
     String risk =
         "a newcomer who has a colleague's login and name could read that colleague's conversations";
-    if (people.stream().allMatch(person -> person.number.isEmpty())) {
+    if (people.stream().anyMatch(person -> person.number.isEmpty())) {
       throw new IOException(
           "Nothing was changed. %s has no column of staff numbers, so %s. Name the column with --number-column, or accept that with --without-numbers."
               .formatted(file, risk));
     }
-    Sheet.requireNone(
-        file,
-        people.stream()
-            .filter(person -> person.number.orElse("").isEmpty())
-            .map(
-                person ->
-                    "line %d: %s has no staff number, so %s. Give one, or accept that with --without-numbers"
-                        .formatted(person.line, person.user, risk))
-            .toList());
+    ListedNumbers numbers = new ListedNumbers(people);
+    List<String> mistakes = new ArrayList<>();
+    for (Person person : people) {
+      Optional<String> flaw = numbers.flawOf(person);
+      if (flaw.isPresent()) {
+        mistakes.add(
+            "line %d: %s %s, so %s. Give one of their own, or accept that with --without-numbers"
+                .formatted(person.line, person.user, flaw.get(), risk));
+      }
+    }
+    Sheet.requireNone(file, mistakes);
   }
 
   /** However short its row is, a stray quote must not make a leaver of someone on the list. */
@@ -114,24 +161,17 @@ public record StaffList(
     Sheet.requireNone(file, mistakes);
   }
 
-  private static List<Person> people(Sheet sheet, StaffColumns columns) throws IOException {
-    Map<UserId, Person> people = new LinkedHashMap<>();
-    sheet.forEach(
-        columns.user(),
-        row -> {
-          Person person = person(row, columns);
-          Person earlier = people.putIfAbsent(person.user, person);
-          if (earlier != null && !Names.samePerson(earlier.displayName, person.displayName)) {
-            throw new AuthorityRefusal(
-                person.user + " is already the user name of " + earlier.displayName);
-          }
-          if (earlier != null
-              && !StaffNumbers.same(earlier.number.orElse(""), person.number.orElse(""))) {
-            throw new AuthorityRefusal(
-                "%s has another staff number on line %d".formatted(person.user, earlier.line));
-          }
-        });
-    return List.copyOf(people.values());
+  private static void add(Person person, Map<UserId, Person> people) throws AuthorityRefusal {
+    Person earlier = people.putIfAbsent(person.user, person);
+    if (earlier != null && !Names.samePerson(earlier.displayName, person.displayName)) {
+      throw new AuthorityRefusal(
+          person.user + " is already the user name of " + earlier.displayName);
+    }
+    if (earlier != null
+        && !StaffNumbers.same(earlier.number.orElse(""), person.number.orElse(""))) {
+      throw new AuthorityRefusal(
+          "%s has another staff number on line %d".formatted(person.user, earlier.line));
+    }
   }
 
   private static Person person(Sheet.Row row, StaffColumns columns) throws AuthorityRefusal {
@@ -140,6 +180,7 @@ public record StaffList(
     String department = StaffColumns.cell(row.cells(), columns.department());
     Vetting.checkDisplayName(user, name);
     Vetting.checkDisplayName(user, department);
+    Sheet.refuseDitto(department);
     return new Person(
         row.line(),
         user,

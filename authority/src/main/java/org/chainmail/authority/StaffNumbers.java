@@ -3,19 +3,31 @@ package org.chainmail.authority;
 import com.google.common.base.Ascii;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.chainmail.wire.authority.DirectoryChange;
 
 /** The staff number that each login is bound to, which tells namesakes apart. Thread-safe. */
-final class StaffNumbers {
+public final class StaffNumbers {
+  /** A spreadsheet writes a long number so, without the digits that tell it from the next. */
+  private static final Pattern ROUNDED = Pattern.compile("(?i)\\d([.,]\\d+)?e\\+\\d+");
+
   private final Map<String, String> byLogin = new ConcurrentHashMap<>();
 
-  /** A spreadsheet drops a number's leading zeros. */
-  static boolean same(String one, String other) {
-    return Ascii.equalsIgnoreCase(significant(one), significant(other));
+  StaffNumbers() {}
+
+  /** Whether it is what people write for those who have no number, such as "N/A" or "0". */
+  public static boolean isPlaceholder(String cell) {
+    return cell.codePoints().noneMatch(it -> Character.digit(it, 10) > 0)
+        || ROUNDED.matcher(cell).matches();
   }
 
-  private static String significant(String number) {
-    return number.replaceFirst("^0+(?=.)", "");
+  static boolean same(String one, String other) {
+    return key(one).equals(key(other));
+  }
+
+  /** A spreadsheet drops a number's leading zeros. */
+  static String key(String number) {
+    return Ascii.toLowerCase(number.replaceFirst("^0+(?=.)", ""));
   }
 
   /** Empty if it is bound to none. */

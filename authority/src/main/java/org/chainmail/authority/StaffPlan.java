@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
@@ -104,6 +105,25 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
       changes.add(Change.INVITED_AGAIN);
     }
     return changes;
+  }
+
+  /** A line for each leaver whose staff number the list still has, under another login. */
+  public List<String> changedLogins(StaffList list) {
+    ListedNumbers numbers = new ListedNumbers(list.people());
+    List<String> lines = new ArrayList<>();
+    for (Step step : steps) {
+      Optional<StaffList.Person> now = numbers.holderOf(step.before.getStaffNumber());
+      if (step.order.getLeaves() && now.isPresent()) {
+        lines.add(
+            "line %d: %s has the staff number of %3$s, who would be revoked for good, and a new login starts in no ward or rota. Add --keep %3$s until it has been given those, and then --new-logins"
+                .formatted(now.get().line(), now.get().user(), step.before.getUser()));
+      }
+    }
+    return lines;
+  }
+
+  public void requireSameLogins(StaffList list) throws IOException {
+    Sheet.requireNone(list.file(), changedLogins(list));
   }
 
   /** A retired spare key is listed, but signs nobody in. */

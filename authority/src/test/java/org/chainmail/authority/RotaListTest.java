@@ -72,6 +72,6 @@ class RotaListTest {
   }
 
   private List<ListRole> read(String text) throws IOException {
-    return RotaList.read(Files.writeString(folder.resolve("rota.csv"), text), null);
+    return RotaList.read(Files.writeString(folder.resolve("rota.csv"), text), SheetFormat.USUAL);
   }
 }

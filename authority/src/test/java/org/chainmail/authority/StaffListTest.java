@@ -44,17 +44,20 @@ class StaffListTest {
   }
 
   @Test
-  void readsWindowsEncodings() throws IOException {
+  void readsUnicodeAndGuessesNoOtherEncoding() throws IOException {
     assertThat(people(read(PLAIN, UTF_16))).isEqualTo(STAFF);
-    assertThat(people(read(PLAIN, Charset.forName("windows-1252")))).isEqualTo(STAFF);
+    assertThatThrownBy(() -> read(PLAIN, Charset.forName("windows-1252")))
+        .hasMessageContainingAll("line 2", "--encoding");
   }
 
   @Test
   void columnsCanBeNamed() throws IOException {
     Path file = Files.writeString(folder.resolve("f"), PLAIN.replace("user,name", "Kürzel,Wer"));
-    assertThatThrownBy(() -> StaffList.read(file, null, null, null))
+    assertThatThrownBy(() -> StaffList.read(file, SheetFormat.USUAL, null, null))
         .hasMessageContaining("--user-column");
-    assertThat(people(StaffList.read(file, "kürzel", "Wer", null))).isEqualTo(STAFF);
+    assertThat(
+            people(StaffList.read(file, new SheetFormat(UTF_8, "kürzel", List.of()), "Wer", null)))
+        .isEqualTo(STAFF);
   }
 
   @Test
@@ -143,6 +146,9 @@ class StaffListTest {
 
   private StaffList read(String text, Charset charset) throws IOException {
     return StaffList.read(
-        Files.writeString(folder.resolve("staff.csv"), text, charset), null, null, null);
+        Files.writeString(folder.resolve("staff.csv"), text, charset),
+        SheetFormat.USUAL,
+        null,
+        null);
   }
 }

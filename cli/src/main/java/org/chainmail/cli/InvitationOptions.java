@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.chainmail.authority.StaffList;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code invite} and {@code sync} share: reading a staff list, and writing invitations. */
@@ -31,11 +33,7 @@ final class InvitationOptions {
       description = "A login with another staff number is still the same person's.")
   boolean renumbered;
 
-  @Option(
-      names = "--user-column",
-      paramLabel = "HEADING",
-      description = "Default: the one headed user, login or email.")
-  @Nullable String userColumn;
+  @Mixin SheetOptions sheet = new SheetOptions();
 
   @Option(
       names = "--name-column",
@@ -64,10 +62,18 @@ final class InvitationOptions {
     return Duration.ofDays(days);
   }
 
-  StaffList read(Path list) throws IOException {
-    StaffList read = StaffList.read(list, userColumn, nameColumn, numberColumn);
+  StaffList read(Path list, Consumer<String> operator) throws IOException {
+    StaffList read = StaffList.read(list, sheet.format(), nameColumn, numberColumn);
+    read.remarks().forEach(operator);
     if (!withoutNumbers) {
       read.requireNumbers();
+      return read;
+    }
+    List<StaffList.Person> unnumbered = read.unnumbered();
+    if (!unnumbered.isEmpty()) {
+      operator.accept(
+          "People with no staff number of their own: %d, such as %s. Namesakes cannot be told apart: a newcomer who is given the login and name of one of them reads that person's conversations."
+              .formatted(unnumbered.size(), unnumbered.getFirst().user()));
     }
     return read;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.authority.StaffList;
+import org.chainmail.authority.StaffNumbers;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
@@ -99,6 +100,11 @@ final class InviteCommand extends AuthorityAction {
     if (user != null && staff == null) {
       Order.Builder order = Order.newBuilder().setUser(user.name()).setName(name.strip());
       if (number != null) {
+        if (!number.isBlank() && StaffNumbers.isPlaceholder(number) && !options.withoutNumbers) {
+          throw misuse(
+              "'%s' is no staff number, so it cannot tell namesakes apart. Give one, or accept that with --without-numbers."
+                  .formatted(number));
+        }
         order.setStaffNumber(number.strip());
       }
       return authority.draft(List.of(inviting(service ? order.setService(true) : order)));
@@ -107,7 +113,7 @@ final class InviteCommand extends AuthorityAction {
     if (user != null || staff == null || !name.isEmpty() || number != null || service || confirms) {
       throw misuse("Give either USER, with any options about that one person, or --csv.");
     }
-    StaffList list = options.read(staff);
+    StaffList list = options.read(staff, this::tell);
     List<Order> orders = list.people().stream().map(person -> inviting(person.toOrder())).toList();
     JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());

@@ -20,6 +20,7 @@ import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,11 +45,7 @@ final class RoleCommand extends AuthorityAction {
       description = "In place of NAME: a row for each role and person. Other roles stay.")
   @Nullable Path csv;
 
-  @Option(
-      names = "--user-column",
-      paramLabel = "HEADING",
-      description = "The column of logins in FILE.")
-  @Nullable String userColumn;
+  @Mixin SheetOptions sheet = new SheetOptions();
 
   @Option(
       names = "--patience",
@@ -85,7 +82,7 @@ final class RoleCommand extends AuthorityAction {
 
   private List<ListRole> orders() throws IOException {
     if (csv != null && name == null && people.isEmpty() && !end) {
-      return RotaList.read(csv, userColumn);
+      return RotaList.read(csv, sheet.format());
     }
     if (csv != null || name == null || end != people.isEmpty()) {
       throw misuse("Give a NAME with either --people or --end, or give --csv.");

@@ -12,6 +12,7 @@ import org.chainmail.authority.StaffPlan;
 import org.chainmail.authority.StaffPlan.Change;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +46,19 @@ final class SyncCommand extends AuthorityAction {
           "Confirms that exactly this many leave. Needed if that is over 5%% of the staff.")
   @Nullable Long leavers;
 
+  @Option(
+      names = "--new-logins",
+      description = "Revoke the old login of anyone whose staff number is listed under another.")
+  boolean newLogins;
+
   @Mixin InvitationOptions options;
 
   @Override
   int run(AuthorityClient authority) throws IOException {
-    StaffList list = options.read(staff);
-    StaffPlan plan = StaffPlan.of(authority.people(), list, kept, options.lifetime());
+    StaffList list = options.read(staff, this::tell);
+    List<PersonRecord> directory = authority.people();
+    StaffPlan plan = StaffPlan.of(directory, list, kept, options.lifetime());
+    tellWhoStaysThoughGone(directory, list);
     plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
     if (plan.steps().isEmpty()) {
       if (apply) {
@@ -61,11 +69,15 @@ final class SyncCommand extends AuthorityAction {
     }
     tell(totals(plan));
     if (!apply) {
+      plan.changedLogins(list).forEach(this::tell);
       tell("Nothing was changed. Add --apply to make these changes.");
       return Exit.DONE;
     }
     List<Order> orders =
         plan.steps().stream().map(step -> options.confirmed(step.order().toBuilder())).toList();
+    if (!newLogins) {
+      plan.requireSameLogins(list);
+    }
     requireConfirmed(plan);
     JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());
@@ -76,6 +88,20 @@ final class SyncCommand extends AuthorityAction {
     tell(
         invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
     return Exit.DONE;
+  }
+
+  private void tellWhoStaysThoughGone(List<PersonRecord> directory, StaffList list) {
+    List<String> staying =
+        directory.stream()
+            .filter(it -> !it.getLeft() && (it.getService() || it.getKeeper()))
+            .map(PersonRecord::getUser)
+            .filter(login -> list.gone().contains(new UserId(login)))
+            .toList();
+    if (!staying.isEmpty()) {
+      tell(
+          "Services and the records keeper keep their access until 'authority revoke', although marked as gone: "
+              + String.join(", ", staying));
+    }
   }
 
   /** It may have lost its answer, or have been told that its change was not yet safe. */

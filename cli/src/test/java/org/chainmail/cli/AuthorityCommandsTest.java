@@ -5,66 +5,26 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
-import org.chainmail.authority.AuthorityServer;
-import org.chainmail.client.AccountKey;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
-import org.chainmail.protocol.SigningKey;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
-import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.transport.Route;
-import org.chainmail.wire.transport.Transport;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class AuthorityCommandsTest {
-  @TempDir private Path root;
-  private Authority authority;
-  private AuthorityServer server;
-
-  @BeforeEach
-  void createAndStart() throws IOException {
-    run(Exit.DONE, "authority", "create", path("ca"), "--operator-out", path("op"));
-    start();
-  }
-
-  private void start() throws IOException {
-    authority =
-        Authority.open(
-            root.resolve("ca"),
-            root.resolve("ca").resolve(Authority.KEY_FILE),
-            AccountKey.ofThisAccount());
-    List<HostAndPort> relays = List.of(HostAndPort.fromParts("relay.example", 7400));
-    server = AuthorityServer.start(authority, AuthorityConfig.local(relays, List.of()));
-  }
-
-  @AfterEach
-  void stop() throws IOException {
-    server.close();
-    authority.close();
-  }
-
+class AuthorityCommandsTest extends OperatorTest {
   @Test
   void certifiesANodeAndRevokesItByTheStartOfItsId() throws IOException {
     operate(Exit.DONE, "certify", "relay", "n1", "--out", path("n1"));
@@ -372,49 +332,5 @@ class AuthorityCommandsTest {
     stop();
     run(Exit.DONE, "authority", "recover", path("ca"), "--operator-out", path("op2"));
     assertThat(Identity.load(root.resolve("op2")).anchor()).isEqualTo(authority.anchor());
-  }
-
-  private static Certificate enrol(String invitation) {
-    byte[] key = SigningKey.generate(Ed25519.portable()).publicKey();
-    EventLoopGroup loop = Transport.newGroup("device", 1);
-    try {
-      return Enrolment.redeem(Invitation.parse(invitation), key, key, "phone", loop, Route.DIRECT)
-          .join()
-          .certificate();
-    } finally {
-      var _ = loop.shutdownGracefully();
-    }
-  }
-
-  private String staffList(String... lines) throws IOException {
-    return Files.write(root.resolve("staff.csv"), List.of(lines)).toString();
-  }
-
-  private String operate(int status, List<String> words) {
-    return operate(status, words.toArray(String[]::new));
-  }
-
-  private String operate(int status, String... words) {
-    Stream<String> target =
-        Stream.of("--operator", path("op"), "--at", server.address().toString());
-    return run(
-        status,
-        Stream.of(Stream.of("authority"), Stream.of(words), target)
-            .flatMap(part -> part)
-            .toArray(String[]::new));
-  }
-
-  /** Returns what went to standard output, or to standard error if the command is to fail. */
-  private static String run(int status, String... words) {
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    assertThat(Main.run(new PrintWriter(out), new PrintWriter(err), words))
-        .as(err.toString())
-        .isEqualTo(status);
-    return (status == Exit.DONE ? out : err).toString();
-  }
-
-  private String path(String name) {
-    return root.resolve(name).toString();
   }
 }

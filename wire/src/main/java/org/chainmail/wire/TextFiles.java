@@ -1,20 +1,34 @@
 package org.chainmail.wire;
 
-import com.google.common.base.Utf8;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Reads text as editors and spreadsheets save it. */
+/** Reads text files. Their encoding is never guessed. */
 public final class TextFiles {
-  private static final Charset WINDOWS_WESTERN = Charset.forName("windows-1252");
-
   /** For a file whose reader states no limit of its own. */
   public static final int MOST_BYTES = 32 << 20;
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** The file's bytes are not text in the encoding that it was read in. */
+  public static final class WrongEncoding extends IOException {
+    private static final long serialVersionUID = 1;
+
+    WrongEncoding(Path file, long line, Charset tried) {
+      super("line %d of %s is not text in %s. Save it as UTF-8".formatted(line, file, tried));
+    }
+  }
 
   private TextFiles() {}
 
@@ -22,11 +36,21 @@ public final class TextFiles {
     return read(file, MOST_BYTES);
   }
 
-  /** UTF-8, UTF-16 with a byte-order mark, or failing those Windows-1252. The mark is dropped. */
   public static String read(Path file, int mostBytes) throws IOException {
-    byte[] bytes = readBytes(file, mostBytes);
-    String text = new String(bytes, charsetOf(bytes));
-    return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    return read(file, mostBytes, UTF_8);
+  }
+
+  /** A byte-order mark is the file's own word on its encoding, and is dropped. */
+  public static String read(Path file, int mostBytes, Charset ifUnmarked) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(readBytes(file, mostBytes));
+    Charset encoding = markedEncoding(bytes).orElse(ifUnmarked);
+    try {
+      String text = encoding.newDecoder().decode(bytes).toString();
+      return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+    } catch (CharacterCodingException e) {
+      throw new WrongEncoding(
+          file, (encoding.decode(bytes.flip()) + "?").lines().count(), encoding);
+    }
   }
 
   /** Stops at the limit, so an endless pipe is refused as quickly as a huge file. */
@@ -44,11 +68,13 @@ public final class TextFiles {
     }
   }
 
-  private static Charset charsetOf(byte[] bytes) {
-    int mark = bytes.length < 2 ? 0 : Short.toUnsignedInt(ByteBuffer.wrap(bytes).getShort());
-    if (mark == 0xFEFF || mark == 0xFFFE) {
-      return StandardCharsets.UTF_16;
-    }
-    return Utf8.isWellFormed(bytes) ? StandardCharsets.UTF_8 : WINDOWS_WESTERN;
+  private static Optional<Charset> markedEncoding(ByteBuffer bytes) {
+    return Stream.of(UTF_8, UTF_16LE, UTF_16BE)
+        .filter(it -> startsWith(bytes, it.encode(BYTE_ORDER_MARK)))
+        .findFirst();
+  }
+
+  private static boolean startsWith(ByteBuffer bytes, ByteBuffer start) {
+    return bytes.slice(0, Math.min(bytes.limit(), start.limit())).equals(start);
   }
 }

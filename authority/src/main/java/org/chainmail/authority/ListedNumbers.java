@@ -1,0 +1,43 @@
+package org.chainmail.authority;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.chainmail.authority.StaffList.Person;
+import org.chainmail.frames.directory.Names;
+
+/** The staff numbers in one list, and whether each picks out one person. */
+final class ListedNumbers {
+  private static final Pattern NINES = Pattern.compile("9{5,}");
+
+  private final Map<String, Person> firstHolders = new HashMap<>();
+
+  ListedNumbers(List<Person> people) {
+    people.forEach(it -> firstHolders.putIfAbsent(StaffNumbers.key(it.number().orElse("")), it));
+  }
+
+  /** Empty for a placeholder. A row of nines is one, unless the numbers have come that far. */
+  Optional<Person> holderOf(String number) {
+    String key = StaffNumbers.key(number);
+    boolean isFiller =
+        NINES.matcher(key).matches() && !firstHolders.containsKey(key.substring(1) + "8");
+    return isFiller || StaffNumbers.isPlaceholder(number)
+        ? Optional.empty()
+        : Optional.ofNullable(firstHolders.get(key));
+  }
+
+  /** Why nothing would tell this person from a namesake, if that is so. */
+  Optional<String> flawOf(Person person) {
+    String number = person.number().orElse("");
+    Optional<Person> holder = holderOf(number);
+    if (holder.isEmpty()) {
+      return Optional.of(
+          "has no staff number" + (number.isEmpty() ? "" : ", only \"" + number + '"'));
+    }
+    return holder
+        .filter(it -> !Names.samePerson(it.displayName(), person.displayName()))
+        .map(it -> "has the same staff number as %s has".formatted(it.user()));
+  }
+}

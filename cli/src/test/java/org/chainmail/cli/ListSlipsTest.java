@@ -1,0 +1,162 @@
+package org.chainmail.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Lists that would let the wrong person in, or shut the right one out. */
+class ListSlipsTest extends OperatorTest {
+  private static final String HEADINGS = "login,name,staff number";
+
+  @ParameterizedTest
+  @CsvSource({
+    "Enabled, True, False",
+    "Account disabled, '', Y",
+    "Aktiv, WAHR, FALSCH",
+    "Employment status, On leave, Terminated",
+    "userAccountControl, 66048, 514"
+  })
+  void whoeverIsMarkedAsGoneLeavesAndIsNotInvited(String heading, String stays, String gone)
+      throws IOException {
+    apply(HEADINGS, "ada,Ada,1", "ben,Ben,2");
+
+    String changes =
+        apply(
+            HEADINGS + "," + heading,
+            "ada,Ada,1," + gone,
+            "ada,Ada,1," + stays,
+            "ben,Ben,2," + gone,
+            "dora,Dora,," + gone);
+
+    assertThat(changes.lines()).containsExactly("leaves   ben  Ben");
+    assertThat(told).contains(heading);
+    assertThat(operate(Exit.DONE, "invite", "--csv", path("staff.csv"))).hasLineCount(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Enabled, True, ''",
+    "Status, Active, Seconded",
+    "Leaving date, 31/12/9999, 2020-03-31",
+    "End date, '', 01/02/20",
+    "Remarks, Nights, Resigned"
+  })
+  void aCellThatMayMeanGoneStopsTheList(String heading, String stays, String unclear)
+      throws IOException {
+    String list = staffList(HEADINGS + "," + heading, "ada,Ada,1," + stays, "ben,Ben,2," + unclear);
+
+    assertThat(operate(Exit.ERROR, "sync", list))
+        .contains("line 3", heading, "--ignore-column")
+        .doesNotContain("line 2");
+    assertThat(operate(Exit.DONE, "sync", list, "--ignore-column", heading)).hasLineCount(2);
+  }
+
+  @Test
+  void theOperatorHearsOfEveryColumnAndMarkThatDecidesNothing() throws IOException {
+    operate(Exit.DONE, "invite", "lab", "--service");
+
+    apply(HEADINGS + ",Enabled,Zatrudniony", "ada,Ada,1,True,nie", "lab,Lab,,False,nie");
+
+    assertThat(told).contains("\"Zatrudniony\"", "keep their access", "lab");
+  }
+
+  @Test
+  void aNewLoginMakesNoLeaverUntilThatIsConfirmed() throws IOException {
+    apply(HEADINGS, "ada,Ada,1", "nhale,Nora Hale,002");
+    String list = staffList(HEADINGS, "ada,Ada,1", "nbrook,Nora Brook,2");
+
+    assertThat(operate(Exit.ERROR, "sync", list, "--apply", "--out", path("out")))
+        .contains("line 3", "nhale", "nbrook", "--new-logins");
+    operate(Exit.DONE, "sync", list, "--apply", "--out", path("out"), "--keep", "nhale");
+    assertThat(operate(Exit.ERROR, "sync", list, "--apply")).contains("--new-logins");
+
+    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--new-logins"))
+        .startsWith("leaves   nhale");
+  }
+
+  @Test
+  void aPlaceholderIsNoStaffNumber() throws IOException {
+    for (String cell : List.of("N/A", "#N/A", "-", "agency", "0", "E0000", "99999", "1.2E+11")) {
+      String list = staffList(HEADINGS, "ada,Ada,E1", "jsmith,John Smith," + cell);
+      assertThat(operate(Exit.ERROR, "sync", list)).contains("line 3: jsmith has no staff number");
+    }
+    String shared = staffList(HEADINGS, "ada,Ada,12345", "jsmith,John Smith,12345");
+    assertThat(operate(Exit.ERROR, "invite", "--csv", shared)).contains("line 3", "as ada has");
+    assertThat(operate(Exit.USAGE, "invite", "jsmith", "--staff-number", "N/A")).contains("N/A");
+
+    operate(Exit.DONE, "sync", staffList(HEADINGS, "a,Ada,99998", "a2,Ada,99998", "b,Ben,99999"));
+  }
+
+  @Test
+  void withoutNumbersTheOperatorHearsThatNamesakesCannotBeToldApart() throws IOException {
+    operate(Exit.DONE, "sync", staffList(HEADINGS, "ada,Ada,1"), "--without-numbers");
+    assertThat(told).doesNotContain("amesake");
+
+    String list = staffList(HEADINGS, "ada,Ada,1", "jsmith,John Smith,N/A");
+    operate(Exit.DONE, "invite", "--csv", list, "--without-numbers");
+    assertThat(told).contains("jsmith", "Namesakes cannot be told apart");
+  }
+
+  @Test
+  void aListThatIsNotUnicodeIsReadOnlyOnceItsEncodingIsNamed() throws IOException {
+    String rota = save("role;login\r\nDyżur położniczy;ben\r\n", Charset.forName("cp1250"));
+    String staff = save(HEADINGS + "\nben,Paweł,1\n", Charset.forName("cp1250"));
+
+    assertThat(operate(Exit.ERROR, "sync", staff)).contains("line 2", "UTF-8", "--encoding");
+    assertThat(operate(Exit.DONE, "invite", "--csv", staff, "--encoding", "cp1250"))
+        .contains("Paweł");
+    assertThat(operate(Exit.ERROR, "role", "--csv", rota)).contains("--encoding");
+    assertThat(operate(Exit.USAGE, "role", "--csv", rota, "--encoding", "ansi"))
+        .contains("no encoding")
+        .doesNotContain("Exception");
+    assertThat(operate(Exit.DONE, "role", "--csv", rota, "--encoding", "windows-1250"))
+        .startsWith("Dyżur położniczy: ben");
+  }
+
+  @Test
+  void aByteOrderMarkOutranksTheOption() throws IOException {
+    for (Charset unicode : List.of(UTF_8, UTF_16LE)) {
+      String staff = save("\uFEFF" + HEADINGS + "\r\nben,Paweł,1\r\n", unicode);
+      assertThat(operate(Exit.DONE, "sync", staff, "--encoding", "cp1252")).contains("Paweł");
+    }
+  }
+
+  @Test
+  void aRotaWithAColumnThatIsNotKnownIsRefused() throws IOException {
+    apply(HEADINGS, "ada,Ada,1", "ben,Ben,2");
+    for (String heading : List.of("Second login", "Also", "Backup email", "")) {
+      String rota = save("Role,Login,%s\nRenal,ada,ben\n".formatted(heading), UTF_8);
+
+      assertThat(operate(Exit.ERROR, "role", "--csv", rota)).contains('"' + heading + '"');
+      operate(Exit.DONE, "role", "--csv", rota, "--ignore-column", heading);
+    }
+  }
+
+  @Test
+  void aWordForTheCellAboveMakesNoRoleAndNoDepartment() throws IOException {
+    apply(HEADINGS, "ada,Ada,1", "ben,Ben,2");
+    for (String cell : List.of("ditto", "Same as above", "-do-", "dto.", "^", "N/A")) {
+      String rota = save("Role,Login\nRenal,ada\n%s,ben\n".formatted(cell), UTF_8);
+      assertThat(operate(Exit.ERROR, "role", "--csv", rota)).contains("line 3", cell);
+    }
+    String list = staffList(HEADINGS + ",department", "ada,Ada,1,ICU", "ben,Ben,2,Ditto");
+    assertThat(operate(Exit.ERROR, "sync", list)).contains("line 3", "Ditto");
+  }
+
+  private String apply(String... lines) throws IOException {
+    Files.deleteIfExists(root.resolve("sent"));
+    return operate(Exit.DONE, "sync", staffList(lines), "--apply", "--out", path("sent"));
+  }
+
+  private String save(String text, Charset encoding) throws IOException {
+    return Files.writeString(Files.createTempFile(root, "", ".csv"), text, encoding).toString();
+  }
+}

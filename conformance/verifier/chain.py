@@ -128,6 +128,8 @@ class Chain:
 
     def _check_action(self, entry: Entry, action: Action) -> None:
         state, sender = self.state, entry.sender.subject
+        if isinstance(action, (Members, Rename)) and action.mark:
+            _fault_if(state.charter.restored is None, "MALFORMED_BODY")
         match action:
             case Found(seats, _, revoked, restore):
                 if restore:
@@ -147,7 +149,7 @@ class Chain:
                 carried = held and state.charter.restored is not None
                 _fault_if(sender != state.charter.keeper and not carried, "NOT_THE_KEEPER")
             case Members(removed, added, present, revoked, warrant):
-                needs_link = bool(present or revoked or warrant)
+                needs_link = bool(present or revoked or warrant or action.mark)
                 _fault_if(needs_link and entry.roster is None, "MALFORMED_BODY")
                 leaves = removed == [sender] and not added
                 if warrant:

@@ -30,6 +30,7 @@ class Restore:
     last_agreed: int
     notice: RestoreNotice
     replaces: bool
+    by_seniority: bool
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,9 @@ class Exemption:
 
 Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
 
+# The part, and the index there, that an entry catches up with.
+Mark = tuple[bytes, int]
+
 
 @dataclass(frozen=True)
 class Members:
@@ -75,11 +79,13 @@ class Members:
     present: list[str]
     revoked: list[Revocation]
     warrant: Warrant | None = None
+    mark: Mark | None = None
 
 
 @dataclass(frozen=True)
 class Rename:
     closings: int
+    mark: Mark | None = None
 
 
 @dataclass(frozen=True)
@@ -165,13 +171,14 @@ def _read_revocations(reader: Reader, least: int) -> list[Revocation]:
 
 def _read_found(reader: Reader) -> Found:
     seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
-    form, restore = reader.number(1, 7), None
+    form, restore = reader.number(1, 10), None
     if form:
         predecessor, agreed, _evidence = reader.conversation(), reader.head(), reader.hash()
-        if form in (2, 5, 6):
-            restore = Restore(predecessor, agreed.position, RestoreNotice.read(reader), form == 6)
+        if form == 2 or form >= 5:
+            notice = RestoreNotice.read(reader)
+            restore = Restore(predecessor, agreed.position, notice, form in (6, 9), form >= 7)
     revoked = [] if reader.at_end() else _read_revocations(reader, 1)
-    guest = seats[0][0] if form == 5 and seats else None
+    guest = seats[0][0] if form in (5, 8) and seats else None
     return Found(seats, commitment, revoked, restore, form == 4, guest)
 
 
@@ -181,15 +188,24 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
         return Members(removed, added, [], [])
     present = reader.many(Reader.user)
     revoked = None if reader.at_end() else _read_revocations(reader, 0)
-    if may_have_warrant and not reader.at_end():
-        return Members(removed, added, present, revoked or [], _read_warrant(reader))
+    if not reader.at_end():
+        code = reader.number(1, 8)
+        if code == 7:
+            return Members(removed, added, present, revoked or [], mark=_read_mark(reader))
+        if not may_have_warrant:
+            raise Malformed("a repeated removal has a warrant")
+        return Members(removed, added, present, revoked or [], _read_warrant(code, reader))
     if not (present if revoked is None else revoked):
         raise Malformed("an empty list at the end is left out")
     return Members(removed, added, present, revoked or [])
 
 
-def _read_warrant(reader: Reader) -> Warrant:
-    match reader.number(1, 7):
+def _read_mark(reader: Reader) -> Mark:
+    return reader.conversation(), reader.u64()
+
+
+def _read_warrant(code: int, reader: Reader) -> Warrant:
+    match code:
         case 0:
             return Departures(_read_revocations(reader, 1))
         case 1:
@@ -229,7 +245,7 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
             return Revoke(revocation, cutoff)
         case Kind.RENAME:
             _epoch, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
-            return Rename(closings)
+            return Rename(closings, None if reader.at_end() else _read_mark(reader))
         case Kind.HOLD:
             return Hold(reader.flag())
         case Kind.ERASE:

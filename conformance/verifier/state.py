@@ -131,6 +131,8 @@ class State:
                 self.charter.keeper, self.charter.keeper_is_guest = guest, guest is not None
                 if restore:
                     self.charter.restored = restore.predecessor, restore.last_agreed
+                    if restore.by_seniority:
+                        self.charter.seniority = tuple(user for user, _ in seats)
                 self._seat(seats, revoked)
                 self._open(commitment)
             case Hold(held):

@@ -11,6 +11,12 @@ def allows(warrant: Warrant, change: Members, state: State) -> bool:
     return (change.removed, change.added) in _called_for(warrant, state)
 
 
+def _service(user: str, state: State) -> tuple[int, int, str]:
+    """Sorts the longest-serving first."""
+    admitted_at, seniority = state.members[user].admitted_at, state.charter.seniority
+    return admitted_at, seniority.index(user) if admitted_at == 0 and user in seniority else -1, user
+
+
 def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Seat]]]:
     members, charter = state.members, state.charter
     match warrant:
@@ -29,7 +35,7 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
                 return []
             passed_over = {charter.guest, *(each.user for each in services)}
             people = (user for user in members if user[0] != "@" and user not in passed_over)
-            heirs = sorted(people, key=lambda user: (members[user].admitted_at, user))[:HEIRS]
+            heirs = sorted(people, key=lambda user: _service(user, state))[:HEIRS]
             return [([], [(heir, True)]) for heir in heirs]
         case RecordsPolicy(serial, keeper):
             dismissed = [charter.guest] if charter.guest and charter.guest != keeper else []

@@ -38,6 +38,7 @@ class ParserFuzzTest {
   void controlBodies(Kind kind) {
     Control.Predecessor frozen = new Control.Predecessor(ward.id(), ward.state().head(), Hash.ZERO);
     List<Control.Seat> seats = List.of(Cast.admin(Cast.ALICE), Cast.member(Cast.BOB));
+    Optional<Control.CatchUp> mark = Optional.of(new Control.CatchUp(ward.id(), 5));
     List<byte[]> samples =
         Stream.of(
                 TestChain.founding(seats),
@@ -48,6 +49,8 @@ class ParserFuzzTest {
                 new Control.Voided(),
                 new Control.Erase(5),
                 new Control.Rename(Hash.ZERO, 2, new byte[5]),
+                new Control.Rename(Hash.ZERO, 2, new byte[5], mark),
+                new Control.Members(List.of(), seats).marked(mark),
                 new Control.Hold(true),
                 new Warrant.Departures(
                         List.of(Revocation.departure(Cast.user(Cast.BOB), 1, Cast.AUTHORITY)))

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Short chains, each with one more entry to judge. They are also the published vectors. */
 final class RuleCases {
@@ -760,6 +761,29 @@ final class RuleCases {
     broken("a member catches up", Fault.NOT_AN_ADMIN, next.get(), c -> c.control(BOB, removal));
     broken(
         "a catch-up with no restore", Fault.MALFORMED_BODY, ward(), c -> c.control(ALICE, removal));
+    Control ranked =
+        new Control.Found(
+            Stream.of(DAVE, CAROL, BOB, ALICE).map(Cast::member).toList(),
+            FIRST_EPOCH,
+            new byte[0],
+            Optional.of(
+                new Control.Predecessor(
+                    cited.conversation(),
+                    cited.lastAgreed(),
+                    Hash.ZERO,
+                    cited.notice(),
+                    Control.Predecessor.Terms.NONE,
+                    true)));
+    Supplier<TestChain> leaderless = () -> TestChain.awaiting(9, ranked).post(BOB, ranked);
+    valid(
+        "an heir by service before a restore",
+        leaderless.get(),
+        c -> c.control(BOB, new Warrant.Vacancy().change(Cast.user(DAVE))));
+    broken(
+        "an heir by login after a restore",
+        Fault.UNWARRANTED,
+        leaderless.get(),
+        c -> c.control(BOB, new Warrant.Vacancy().change(Cast.user(ALICE))));
     valid("a member repeats a lost hold", next.get(), c -> c.control(BOB, new Control.Hold(true)));
     broken(
         "an admin lifts a repeated hold",

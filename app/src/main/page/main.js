@@ -3,6 +3,7 @@
 import { ApiError, call } from "./api.js";
 import { html } from "./lit.js";
 import { passphraseSettings } from "./passphrase.js";
+import { isSuperseded, offerNewerRelease, requireOwnRelease } from "./release.js";
 import { start } from "./shell/start.js";
 import { keepRenewalKey, renewToken, token } from "./token.js";
 
@@ -28,6 +29,7 @@ start({
     if (!(await renewToken())) throw new ApiError(401, "This link no longer works.");
     connected = true;
     await keepRenewalKey(await (await call("renewal-key")).arrayBuffer());
+    await requireOwnRelease();
   },
   disconnect() {
     connected = false;
@@ -37,9 +39,12 @@ start({
     return fetch(`/api/${path}`, { ...options, headers: { Authorization: `Bearer ${token}` } });
   },
   denied,
+  banner: offerNewerRelease,
   stopped: () =>
-    html`<b>Chainmail has stopped on this device.</b> Start it again to send and receive. Nothing is
-      lost.`,
+    isSuperseded
+      ? html`<b>This page shows nothing new until it is updated.</b>`
+      : html`<b>Chainmail has stopped on this device.</b> Start it again to send and receive. Nothing
+          is lost.`,
   settings: passphraseSettings,
   notify(headline, options, onPress) {
     const shown = new Notification(headline, options);

@@ -29,7 +29,7 @@ export async function keepRenewalKey(bytes) {
 export async function renewToken() {
   if (!renewalKey) return true;
   const challenge = crypto.randomUUID();
-  const box = await (await fetch(`/renewal?challenge=${challenge}`)).arrayBuffer();
+  const box = await (await fetch(`/token-renewal?challenge=${challenge}`)).arrayBuffer();
   const cipher = {
     name: "AES-GCM",
     iv: box.slice(0, NONCE_BYTES),

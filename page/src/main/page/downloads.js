@@ -19,6 +19,10 @@ export class Downloads {
     this.#conversation = conversation;
   }
 
+  get isFetching() {
+    return [...this.#all.values()].some(({ percent }) => percent !== undefined);
+  }
+
   /** @param {number} index */
   of(index) {
     return this.#all.get(index);

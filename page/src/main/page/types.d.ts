@@ -284,7 +284,7 @@ interface Notice {
 interface Update {
   me: Person;
   online: boolean;
-  trouble?: "no-connection" | "revoked" | "disk-full" | "stopped";
+  trouble?: "no-connection" | "revoked" | "outdated" | "disk-full" | "stopped";
   whyOffline?: string;
   notices: Notice[];
   /** How far this device's clock is ahead of the hospital's. */

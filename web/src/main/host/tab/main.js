@@ -18,6 +18,7 @@ import { passkeys } from "./passkeys.js";
 import { finishSigningIn, isBackFor, resumeAtProvider, signIn } from "./provider.js";
 import { followReleases, offerNewerRelease } from "./releases.js";
 import { offerSpareKey, settings, stopSuggesting } from "./settings.js";
+import { isSharedPc } from "./shared-entrance.js";
 import { stay, stayButtons } from "./shared-pc.js";
 import { leaveTrace } from "./trace.js";
 import { keepWaking, offerToWake } from "./waking.js";
@@ -37,7 +38,10 @@ function onEntered() {
 }
 
 void showLastList();
-void followReleases(firstWorker);
+void followReleases(firstWorker, {
+  stay: () => stay,
+  isEntering: () => entrance.busy || (state.link !== "up" && state.link !== "down" && !isSharedPc()),
+});
 offerToRunDevice();
 start({
   async connect() {

@@ -1,5 +1,6 @@
 package org.chainmail.app;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * supplies the script can read what it shows.
  */
 public final class AppServer implements AutoCloseable {
+  private static final String RELEASE = Objects.toString(AppServer.class.getPackage().getImplementationVersion(), "unreleased");
+
   private final LoopbackServer server;
   private final Path home;
   private final @Nullable Reopener reopener;
@@ -34,7 +37,8 @@ public final class AppServer implements AutoCloseable {
     this.page = serve(device, home);
     this.user = device.user();
     server.route("POST passphrase", this::setPassphrase);
-    server.start((request, reply) -> page.handle(request, reply));
+    server.route("GET release", (_, reply) -> reply.answer(RELEASE));
+server.start((request, reply) -> page.handle(request, reply));
   }
 
   private static PageService serve(Device device, Path home) {

@@ -53,7 +53,7 @@ class LoopbackServerTest {
   @Test
   void theTokenIsRenewedOnlyForAHolderOfTheKeyAndForItsOwnChallenge() throws Exception {
     byte[] box =
-        http.send(to("/renewal?challenge=a").build(), HttpResponse.BodyHandlers.ofByteArray())
+        http.send(to("/token-renewal?challenge=a").build(), HttpResponse.BodyHandlers.ofByteArray())
             .body();
 
     assertThat(Aead.open(RENEWAL_KEY, new byte[] {'a'}, box))

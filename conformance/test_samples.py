@@ -4,7 +4,7 @@ import unittest
 from pathlib import Path
 from typing import Iterator
 
-from verifier import evidence, export, messages
+from verifier import evidence, export, messages, posts
 from verifier.encoding import Invalid, Reader, parse, u64
 from verifier.identity import read_anchor
 from verifier.receipts import Receipt, Trust
@@ -61,9 +61,9 @@ class ExportTest(unittest.TestCase):
 
         self.assertEqual(
             "[urgent] [corrects #12] [file scan, 5 bytes] 5 mg",
-            parse(post(1), messages.describe_post),
+            posts.read_post("post/1", post(1)).shown,
         )
-        self.assertRaises(Invalid, parse, post(2), messages.describe_post)
+        self.assertIsNone(posts.read_post("post/1", post(2)).shown)
 
     def test_another_authority_does_not_vouch_for_it(self) -> None:
         self.assertRaises(Invalid, export.verify, EXPORT, EVIDENCE_TRUST)

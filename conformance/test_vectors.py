@@ -10,6 +10,7 @@ from verifier.chain import Chain, Fault
 from verifier.encoding import Invalid, Malformed, parse
 from verifier.entry import Entry
 from verifier.identity import Revocation, describes, read_revocation_head
+from verifier.posts import Post, read_post
 from verifier.receipts import Receipt, Trust
 from verifier.state import State
 
@@ -59,6 +60,13 @@ class VectorsTest(unittest.TestCase):
             self.assertRaises(Malformed, parse, unhex(case["entry"]), Entry.read)
 
         self.for_each("malformed-entries", check)
+
+    def test_posts(self) -> None:
+        def check(case: Case, _: bytes) -> None:
+            post = read_post(case["type"], unhex(case["post"]))
+            self.assertEqual(Post(case["shown"], case["incomplete"]), post)
+
+        self.for_each("posts", check)
 
     def test_signatures(self) -> None:
         def check(case: Case, _: bytes) -> None:

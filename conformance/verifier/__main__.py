@@ -25,12 +25,16 @@ def _print(history: export.History) -> None:
     last = history.first + len(history.entries) - 1
     print(f"sound: {conversation.hex()}, indexes {history.first} to {last}, from {history.author}")
     for index, entry in enumerate(history.entries):
-        if (text := messages.text_of(index, history)) is not None:
+        if post := messages.post_of(index, history):
             hearsay = history.disclosures[index].kind == export.Disclosed.PLAINTEXT
             note = " (on the exporter's word)" if hearsay else ""
             if history.first + index in history.disowned:
                 note += " (DISOWNED: from a revoked device, or someone whom only that admitted)"
-            print(history.first + index, entry.sender.subject + note, json.dumps(text))
+            if post.shown is None:
+                note += " (OF AN UNKNOWN FORM: it may be urgent, or correct an earlier message)"
+            if post.incomplete:
+                note += " (INCOMPLETE: update to see all of it)"
+            print(history.first + index, entry.sender.subject + note, json.dumps(post.shown))
     if history.successor:
         _print(history.successor)
 

@@ -64,6 +64,9 @@ class Reader:
     def at_end(self) -> bool:
         return self.offset == len(self._data)
 
+    def skip_rest(self) -> None:
+        self.offset = len(self._data)
+
     def since(self, offset: int) -> bytes:
         return self._data[offset : self.offset]
 

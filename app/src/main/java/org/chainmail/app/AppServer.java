@@ -1,9 +1,9 @@
 package org.chainmail.app;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * supplies the script can read what it shows.
  */
 public final class AppServer implements AutoCloseable {
-  private static final String RELEASE = Objects.toString(AppServer.class.getPackage().getImplementationVersion(), "unreleased");
+  private static final String RELEASE =
+      Objects.toString(AppServer.class.getPackage().getImplementationVersion(), "unreleased");
 
   private final LoopbackServer server;
   private final Path home;
@@ -38,7 +39,7 @@ public final class AppServer implements AutoCloseable {
     this.user = device.user();
     server.route("POST passphrase", this::setPassphrase);
     server.route("GET release", (_, reply) -> reply.answer(RELEASE));
-server.start((request, reply) -> page.handle(request, reply));
+    server.start((request, reply) -> page.handle(request, reply));
   }
 
   private static PageService serve(Device device, Path home) {

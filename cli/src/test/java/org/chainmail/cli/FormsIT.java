@@ -7,12 +7,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +61,39 @@ class FormsIT {
             lines -> {
               assertThat(lines.getFirst().path("may_be_corrected").asBoolean()).isTrue();
               assertThat(lines.getLast().path("may_be_urgent").asBoolean()).isTrue();
+            });
+  }
+
+  @Test
+  void theCoreOfALaterPostCorrectsAndCallsAndTheRestIsAskedFor() throws IOException {
+    String chat = ward.create("doctor", "Bed 5", "nurse");
+    JsonNode order = ward.as("doctor", "send", chat, "give 10 mg", "--json").succeeds().line();
+    Citation cited =
+        new Citation(
+            Citation.Kind.CORRECTION,
+            order.get("index").asLong(),
+            Hash.of(HexFormat.of().parseHex(order.get("hash").asText())));
+    Content correction =
+        Content.of("give 2 mg").asUrgent().citing(cited).with(Extension.of("tag", new byte[1]));
+
+    post(chat, new Payload("post/4", correction.toPayload().bytes()));
+
+    assertThat(printouts(chat))
+        .allSatisfy(
+            text ->
+                assertThat(text)
+                    .containsSubsequence(
+                        "CORRECTED: #",
+                        "give 10 mg",
+                        "update to see all",
+                        "[urgent]",
+                        "give 2 mg"));
+    assertThat(listings(chat, 2))
+        .allSatisfy(
+            lines -> {
+              assertThat(lines.getFirst().get("corrected_by"))
+                  .isEqualTo(lines.getLast().get("index"));
+              assertThat(lines.getLast().path("incomplete").asBoolean()).isTrue();
             });
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.client;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Posts;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -20,6 +21,7 @@ import org.chainmail.protocol.UserId;
  *     this otherwise later, which changes the conversation
  * @param arrival when it reached this device, unless that bears out its time of writing
  * @param overtakenBy a message that its author wrote later on another device, and that landed first
+ * @param completion its content with what it keeps from versions that its device did not know of
  */
 public record Message(
     ConversationId conversation,
@@ -33,7 +35,8 @@ public record Message(
     boolean miscorrects,
     boolean disowned,
     Optional<Arrival> arrival,
-    OptionalLong overtakenBy)
+    OptionalLong overtakenBy,
+    Optional<Content> completion)
     implements Item {
 
   public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
@@ -63,7 +66,7 @@ public record Message(
   }
 
   public Message {
-    if (letter.filter(it -> Content.isOfUnknownForm(it.payload())).isPresent()) {
+    if (letter.filter(it -> Posts.isOfUnknownForm(it.payload())).isPresent()) {
       legibility = Legibility.UNKNOWN_FORM;
     }
   }
@@ -93,7 +96,8 @@ public record Message(
         miscorrects,
         disowned,
         arrival,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        Optional.empty());
   }
 
   public UserId author() {
@@ -109,13 +113,13 @@ public record Message(
    * and corrects nothing. Empty if it is unreadable, or of a program's own type.
    */
   public Optional<Content> content() {
-    return payload()
-        .flatMap(Content::in)
+    return completion
+        .or(() -> payload().flatMap(Content::in))
         .map(it -> miscorrects || disowned ? it.correctingNothing() : it)
         .map(it -> disowned ? new Content(it.text(), false, it.cites(), it.file()) : it);
   }
 
-  /** The same entry, read as holding other content. */
+  /** The same entry, read as holding other content, which may be more than fits in a payload. */
   public Message saying(Content content) {
     return new Message(
         conversation,
@@ -123,21 +127,14 @@ public record Message(
         hash,
         sender,
         legibility,
-        letter.map(
-            it ->
-                new Letter(
-                    it.id(),
-                    it.writtenAtMillis(),
-                    it.seen(),
-                    it.skipped(),
-                    it.missedBeforeRestore(),
-                    content.toPayload())),
+        letter,
         crossed,
         overstated,
         miscorrects,
         disowned,
         arrival,
-        overtakenBy);
+        overtakenBy,
+        Optional.of(content));
   }
 
   /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */

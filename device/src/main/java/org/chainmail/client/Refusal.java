@@ -30,6 +30,7 @@ public enum Refusal {
   OVER_BUDGET("you have lately stored more than one user's share of the relay's disks"),
   FILE_GONE("its file has been erased or discarded: attach the file again"),
   BREAKS_RULES("the conversation's rules do not allow it"),
+  LEVEL_TOO_LOW("it needs a feature level that the hospital has yet to move to"),
   RENAMED("it was addressed by a title that the conversation no longer has"),
   SIGNED_IN_ELSEWHERE(
       "you have since written here from another shared PC. Lock and unlock this one");

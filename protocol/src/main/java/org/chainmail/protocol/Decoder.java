@@ -155,6 +155,11 @@ public final class Decoder {
     return buffer.hasRemaining();
   }
 
+  /** For a layout whose end only a later release knows. */
+  public void skipRest() {
+    buffer.position(buffer.limit());
+  }
+
   public MalformedException malformed(String problem) {
     return new MalformedException("the " + what + " " + problem);
   }

@@ -93,7 +93,7 @@ public final class LoopbackServer implements AutoCloseable {
     String path = exchange.getRequestURI().getRawPath();
     String query = "?" + Objects.toString(exchange.getRequestURI().getRawQuery(), "");
     // A page of release 0.4.0 asks elsewhere, and is shut out: it would not notice an upgrade.
-if (path.equals("/token-renewal")) {
+    if (path.equals("/token-renewal")) {
       renewal.giveSealedToken(new Request(method, query, new byte[0]), reply);
     } else if (path.startsWith(API)) {
       guard.requireToken(exchange.getRequestHeaders());

@@ -46,6 +46,9 @@ public sealed interface Caution {
     if (annotations.mayBeCorrected(message)) {
       doubts.add(Plain.MAY_BE_CORRECTED);
     }
+    if (annotations.completed(message).content().filter(Content::isShownInPart).isPresent()) {
+      doubts.add(Plain.INCOMPLETE);
+    }
     annotations.stopOf(message).map(Stopped::new).ifPresent(doubts::add);
     return doubts;
   }
@@ -91,6 +94,10 @@ public sealed interface Caution {
         "MAY HAVE BEEN CORRECTED: messages that could replace it cannot be read here",
         "This may have been corrected. Messages that could replace it cannot be read here yet.",
         "May have been corrected."),
+    INCOMPLETE(
+        "INCOMPLETE: update to see all of it",
+        "Part of this message needs a newer version of Chainmail. Update to see all of it.",
+        "Update to see all."),
     RETURNED_LATE(
         "came back late after the restore: later messages may have been written without it",
         "This was missing for a while after the restore. Later messages may have been written without it.",

@@ -1,39 +1,39 @@
 package org.chainmail.client.content;
 
-import java.nio.charset.StandardCharsets;
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 
 /**
  * What people say to each other: text, which may be urgent, cite an earlier message or carry a
- * file. Plain text travels as a plain text payload, so the simplest bot needs none of this.
+ * file. Plain text travels as a plain text payload, so the simplest bot needs none of this. {@link
+ * Posts} carries all else.
  *
- * <p>Anything else has the type "post/1" and the layout {@code blob text, bool urgent, bool +
- * citation, bool + attachment}. A correction has the type "post/2", and its {@link Version} at the
- * end.
+ * @param extensions in the order of their names, each name once
  */
 public record Content(
     String text,
     boolean urgent,
     Optional<Citation> cites,
     Optional<Attachment> file,
-    Optional<Version> version) {
-  private static final String TYPE = "post/1";
-  private static final String TYPE_WITH_VERSION = "post/2";
+    Optional<Version> version,
+    List<Extension> extensions) {
 
   public Content {
     // Readers show a remark as a mark on its original, where anything else in it would go unseen.
     if (cites.filter(citation -> citation.kind().isRemark()).isPresent()
-        && (!text.isEmpty() || urgent || file.isPresent())) {
+        && (!text.isEmpty()
+            || urgent
+            || file.isPresent()
+            || extensions.stream().anyMatch(Extension::critical))) {
       throw new MalformedException(
           "a remark, such as an acknowledgement, holds nothing but its citation");
     }
@@ -41,6 +41,18 @@ public record Content(
         && cites.filter(it -> it.kind() == Citation.Kind.CORRECTION).isEmpty()) {
       throw new MalformedException("only a correction is a version of another message");
     }
+    if (!Comparators.isInStrictOrder(extensions, Comparator.comparing(Extension::name))) {
+      throw new MalformedException("extensions come in the order of their names, each once");
+    }
+  }
+
+  public Content(
+      String text,
+      boolean urgent,
+      Optional<Citation> cites,
+      Optional<Attachment> file,
+      Optional<Version> version) {
+    this(text, urgent, cites, file, version, List.of());
   }
 
   public Content(String text, boolean urgent, Optional<Citation> cites, Optional<Attachment> file) {
@@ -61,21 +73,7 @@ public record Content(
   }
 
   public static Optional<Content> in(Payload payload) {
-    if (!isPost(payload)) {
-      return payload.text().map(Content::of);
-    }
-    boolean hasVersion = payload.type().equals(TYPE_WITH_VERSION);
-    return MalformedException.orEmpty(
-        () -> Optional.of(Decoder.whole(payload.bytes(), "post", in -> read(in, hasVersion))));
-  }
-
-  private static boolean isPost(Payload payload) {
-    return payload.type().equals(TYPE) || payload.type().equals(TYPE_WITH_VERSION);
-  }
-
-  /** Whether it is meant for people, unlike a program's own type, and yet cannot be read. */
-  public static boolean isOfUnknownForm(Payload payload) {
-    return payload.type().startsWith("post/") && in(payload).isEmpty();
+    return Posts.isPost(payload) ? Posts.read(payload) : payload.text().map(Content::of);
   }
 
   /** The correction in a payload, if it has yet to be given its place among its versions. */
@@ -83,30 +81,33 @@ public record Content(
     return versionIn(payload).filter(it -> it.version.orElseThrow().isDraft());
   }
 
-  /** The correction in a payload, if it has a {@link Version}. Costs nothing for all else. */
+  /** The correction in a payload, if it has a {@link Version}. Costs nothing for plain text. */
   public static Optional<Content> versionIn(Payload payload) {
-    return payload.type().equals(TYPE_WITH_VERSION) ? in(payload) : Optional.empty();
+    return Posts.isPost(payload)
+        ? in(payload).filter(it -> it.version.isPresent())
+        : Optional.empty();
   }
 
   /** The chunks of the file that a payload carries, if any. */
   public static List<Hash> chunksIn(Payload payload) {
-    return isPost(payload)
+    return Posts.isPost(payload)
         ? in(payload).flatMap(Content::file).map(Attachment::chunks).orElse(List.of())
         : List.of();
   }
 
   /** Asks every reader to acknowledge it. */
   public Content asUrgent() {
-    return new Content(text, true, cites, file, version.map(Version::choosingUrgency));
+    return new Content(text, true, cites, file, version.map(Version::choosingUrgency), extensions);
   }
 
   public Content citing(Citation citation) {
-    return new Content(text, urgent, Optional.of(citation), file);
+    return new Content(text, urgent, Optional.of(citation), file, Optional.empty(), extensions);
   }
 
   /**
    * In place of whichever version of the author's earlier message stands. It is urgent if that is,
-   * so nobody misses it, and has that version's file unless it is given another.
+   * so nobody misses it, and has that version's file and lasting extensions unless it is given
+   * others.
    */
   public Content correcting(Message anyVersion) {
     Content earlier = anyVersion.content().orElse(of(""));
@@ -116,14 +117,15 @@ public record Content(
             earlier.urgent,
             Optional.of(Citation.of(Citation.Kind.CORRECTION, anyVersion)),
             earlier.file,
-            Optional.of(Version.after(anyVersion)));
+            Optional.of(Version.after(anyVersion)),
+            VersionLine.extensionsAfter(List.of(VersionLine.Said.of(earlier, 0)), extensions));
     Content correction = urgent ? kept.asUrgent() : kept;
     return file.map(correction::with).orElse(correction);
   }
 
   /** For sending again what was not saved. A correction then follows what has come since. */
   public Content writtenAnew() {
-    return new Content(text, urgent, cites, file, version.map(Version::asDraft));
+    return new Content(text, urgent, cites, file, version.map(Version::asDraft), extensions);
   }
 
   /** The version that it cites, if it is a correction. */
@@ -147,18 +149,42 @@ public record Content(
 
   public Content with(Attachment attachment) {
     return new Content(
-        text, urgent, cites, Optional.of(attachment), version.map(Version::choosingFile));
+        text,
+        urgent,
+        cites,
+        Optional.of(attachment),
+        version.map(Version::choosingFile),
+        extensions);
+  }
+
+  /** In place of any of the same name. It can be sent once the hospital is at level 2. */
+  public Content with(Extension extension) {
+    List<Extension> all = new ArrayList<>(extensions);
+    all.removeIf(it -> it.name().equals(extension.name()));
+    all.add(extension);
+    all.sort(Comparator.comparing(Extension::name));
+    return new Content(text, urgent, cites, file, version, List.copyOf(all));
+  }
+
+  public Optional<Extension> extension(String name) {
+    return extensions.stream().filter(it -> it.name().equals(name)).findAny();
+  }
+
+  /** Whether it holds something that matters and is not shown. This release shows no extension. */
+  public boolean isShownInPart() {
+    return extensions.stream().anyMatch(Extension::critical);
   }
 
   /** For a correction that withdraws the file. */
   public Content withoutFile() {
-    return new Content(text, urgent, cites, Optional.empty(), version.map(Version::choosingFile));
+    return new Content(
+        text, urgent, cites, Optional.empty(), version.map(Version::choosingFile), extensions);
   }
 
   /** For a correction whose file may never be saved, so that later ones do not count on it. */
   public Content awaitingItsFile() {
     return new Content(
-        text, urgent, cites, Optional.empty(), version.map(Version::choosingNoFileYet));
+        text, urgent, cites, Optional.empty(), version.map(Version::choosingNoFileYet), extensions);
   }
 
   public boolean isAcknowledgement() {
@@ -176,7 +202,7 @@ public record Content(
 
   /** Costs nothing for plain text. */
   public static Optional<Citation> citationIn(Payload payload) {
-    return isPost(payload) ? in(payload).flatMap(Content::cites) : Optional.empty();
+    return Posts.isPost(payload) ? in(payload).flatMap(Content::cites) : Optional.empty();
   }
 
   public <S> S sendTo(Carrier<S, ?, ?> conversation, SendOptions options) {
@@ -184,13 +210,8 @@ public record Content(
   }
 
   public Payload toPayload() {
-    if (!urgent && cites.isEmpty() && file.isEmpty()) {
-      return Payload.ofText(text);
-    }
-    Encoder out = new Encoder().blob(Payload.utf8(text)).bool(urgent);
-    out.optional(cites, Citation::write).optional(file, Attachment::write);
-    version.ifPresent(it -> it.write(out));
-    return new Payload(version.isPresent() ? TYPE_WITH_VERSION : TYPE, out.toBytes());
+    boolean isPlain = !urgent && cites.isEmpty() && file.isEmpty() && extensions.isEmpty();
+    return isPlain ? Payload.ofText(text) : Posts.write(this);
   }
 
   /** All of it as text, such as "[urgent] [corrects #12] 5 mg", for readers that show no more. */
@@ -219,15 +240,6 @@ public record Content(
     };
   }
 
-  private static Content read(Decoder in, boolean hasVersion) {
-    return new Content(
-        new String(in.blob(), StandardCharsets.UTF_8),
-        in.bool(),
-        in.optional(Citation::read),
-        in.optional(Attachment::read),
-        hasVersion ? Optional.of(Version.read(in)) : Optional.empty());
-  }
-
   /** Leaves the text out, so that logs cannot leak it. */
   @Override
   public String toString() {
@@ -235,6 +247,6 @@ public record Content(
   }
 
   public static boolean isUrgent(Payload payload) {
-    return isPost(payload) && in(payload).filter(Content::urgent).isPresent();
+    return Posts.isPost(payload) && in(payload).filter(Content::urgent).isPresent();
   }
 }

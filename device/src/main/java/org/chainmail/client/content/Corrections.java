@@ -227,13 +227,8 @@ public final class Corrections {
     Version meant = draft.version().orElseThrow();
     VersionLine line = lineFor(draft, author);
     List<Said> earlier = new ArrayList<>(line.said());
-    versionsAmong(unsent, line)
-        .forEach(
-            it ->
-                earlier.add(
-                    it.version()
-                        .map(version -> Said.of(it, version))
-                        .orElseGet(() -> new Said(it, nowMillis, nowMillis, nowMillis))));
+    versionsAmong(unsent, line).forEach(it -> earlier.add(Said.of(it, nowMillis)));
+    List<Extension> extensions = VersionLine.extensionsAfter(earlier, draft.extensions());
     long after =
         Stream.concat(
                 earlier.stream().map(Said::order),
@@ -260,7 +255,8 @@ public final class Corrections {
                 file.fileOrder(),
                 urgency.urgencyOrder(),
                 mayLackAfter(meant.known(), author) ? meant.known() : head,
-                meant.answers().or(line::answers))));
+                meant.answers().or(line::answers))),
+        extensions);
   }
 
   /** {@code unsent} is what its author has written that may yet land. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
@@ -18,7 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class VersionLine {
   /** What one version says, with the orders of {@link Version}. */
   record Said(Content content, long order, long fileOrder, long urgencyOrder) {
-    static Said of(Content content, Version version) {
+    /** {@code unstated} serves for all three orders of one that states none. */
+    static Said of(Content content, long unstated) {
+      return content
+          .version()
+          .map(version -> of(content, version))
+          .orElseGet(() -> new Said(content, unstated, unstated, unstated));
+    }
+
+    private static Said of(Content content, Version version) {
       long order = Math.min(version.order(), Version.LAST_ORDER);
       return new Said(
           content,
@@ -85,7 +94,10 @@ final class VersionLine {
     return inOrder().stream().map(Version::after);
   }
 
-  /** With the file and urgency of any version before it that its device did not know of. */
+  /**
+   * With the file, urgency and lasting extensions of any version before it that its device did not
+   * know of.
+   */
   Message completed(Message version) {
     List<Said> through = new ArrayList<>();
     for (Ranked each : ranked()) {
@@ -98,11 +110,32 @@ final class VersionLine {
                 latest(through, Said::urgencyOrder).content.urgent(),
                 own.cites(),
                 latest(through, Said::fileOrder).content.file(),
-                own.version());
+                own.version(),
+                extensionsAfter(through.subList(0, through.size() - 1), own.extensions()));
         return whole.equals(own) ? version : version.saying(whole);
       }
     }
     return version;
+  }
+
+  /** A version's own choices, and under every other name the latest choice that lasts. */
+  static List<Extension> extensionsAfter(List<Said> earlier, List<Extension> own) {
+    List<Extension> all = new ArrayList<>();
+    for (Said said : earlier) {
+      said.content.extensions().stream()
+          .filter(Extension::lasting)
+          .forEach(it -> all.add(it.keptAfter(said.order)));
+    }
+    all.addAll(own);
+    Map<String, Extension> byName = new TreeMap<>();
+    for (Extension each : all) {
+      byName.merge(each.name(), each, (one, next) -> chosenAt(next) >= chosenAt(one) ? next : one);
+    }
+    return List.copyOf(byName.values());
+  }
+
+  private static long chosenAt(Extension extension) {
+    return extension.keptFrom().orElse(Long.MAX_VALUE);
   }
 
   /** The last of those that hold the latest choice. */
@@ -120,11 +153,7 @@ final class VersionLine {
       for (Message message : versions.values().stream().sorted(alongTheChain).toList()) {
         Content content = message.content().orElse(Content.of(""));
         long unstated = content.corrects().isPresent() ? Math.max(highest, message.atMillis()) : 0;
-        Said said =
-            content
-                .version()
-                .map(version -> Said.of(content, version))
-                .orElseGet(() -> new Said(content, unstated, unstated, unstated));
+        Said said = Said.of(content, unstated);
         highest = Math.max(highest, said.order);
         all.add(new Ranked(message, said));
       }

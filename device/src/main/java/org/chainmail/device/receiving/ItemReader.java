@@ -82,7 +82,8 @@ public final class ItemReader {
         letter.isPresent() && miscorrects(stored, letter.get()),
         state.roster().cutoffs().disowns(entry, stored.index()),
         arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)),
-        crossing.overtakenBy());
+        crossing.overtakenBy(),
+        Optional.empty());
   }
 
   /** An original that the device lacks gets the benefit of the doubt. */

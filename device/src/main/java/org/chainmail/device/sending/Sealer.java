@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
@@ -55,6 +56,8 @@ final class Sealer {
       if (control instanceof Control.Voided || rekeyer.isRosterUpToDate(run)) {
         addChange(run, sends, control);
       }
+    } else if (first.intent() instanceof Outgoing.Post post && isAboveLevel(post)) {
+      reject(first, Refusal.LEVEL_TOO_LOW);
     } else {
       EpochKey key = rekeyer.keyForSending(run);
       if (key != null && first.intent() instanceof Outgoing.Retitle(String title)) {
@@ -168,6 +171,7 @@ final class Sealer {
     for (Outgoing send : sends) {
       if (send.stopReason() != null
           || !(send.intent() instanceof Outgoing.Post post)
+          || isAboveLevel(post)
           || !run.hasRoomFor(post.payload().bytes().length + MESSAGE_OVERHEAD_BYTES)
           || (post.strict() && !run.entries.isEmpty())) {
         return;
@@ -190,6 +194,11 @@ final class Sealer {
         return;
       }
     }
+  }
+
+  /** Not before sealing, since only then is the device sure to have heard the level. */
+  private boolean isAboveLevel(Outgoing.Post post) {
+    return services.revocations().level().isBelow(Posts.levelFor(post.payload()));
   }
 
   private static void addVoid(Run run, List<Outgoing> sends) {

@@ -22,7 +22,10 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,20 @@ class AnnotationsTest {
     assertThat(putsInDoubt(order, Optional.of(new Payload("post/x", correction)))).isTrue();
     assertThat(putsInDoubt(order, Optional.empty())).isTrue();
     assertThat(putsInDoubt(order, Optional.of(new Payload("vitals", correction)))).isFalse();
+  }
+
+  @Test
+  void aCorrectionOfTheLargestSizeStillKeepsAFileThatItDidNotKnowOf() {
+    Message order = add(1, "doctor", Content.of("10 mg"));
+    Encoder label = new Encoder().name("chart.pdf").name("").u32(1).raw(new byte[32]);
+    Attachment chart =
+        Decoder.whole(label.hashes(List.of(Hash.ZERO)).toBytes(), "file", Attachment::read);
+    add(2, "doctor", Content.of("5 mg").with(chart).correcting(order));
+    int room = Limits.TEXT_BYTES - Content.of("").correcting(order).toPayload().bytes().length;
+    Message last = add(3, "doctor", Content.of("x".repeat(room)).correcting(order));
+
+    assertThat(annotations.completed(last).content().flatMap(Content::file).map(Attachment::name))
+        .contains("chart.pdf");
   }
 
   private boolean putsInDoubt(Message order, Optional<Payload> payload) {

@@ -4,6 +4,8 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
 import org.junit.jupiter.api.Test;
 
 /** The page says what it cannot read of a later release's posts. */
@@ -21,5 +23,18 @@ class LaterPostsTest extends WardTest {
     assertThat(tab.line("Triage")).containsText("May be urgent");
     assertThat(tab.saved("drawing it up").locator(".cautions")).hasCount(0);
     tab.screenshot("unknown-form");
+  }
+
+  @Test
+  void anExtensionIsSkippedUnlessItIsCriticalAndTheCoreIsShownEitherWay() {
+    Extension tag = Extension.of("tag", new byte[1]);
+    oscar.say(ward, Content.of("give 10 mg").with(tag));
+    oscar.say(ward, Content.of("stop the drip").asUrgent().with(tag.asCritical()));
+
+    assertThat(tab.open("Triage").saved("stop the drip")).containsText("Update to see all of it");
+    assertThat(tab.saved("give 10 mg").locator(".cautions")).hasCount(0);
+    tab.screenshot("incomplete");
+    tab.press("Acknowledge");
+    assertThat(tab.saved("stop the drip")).containsText("Acknowledged by");
   }
 }

@@ -1,16 +1,16 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.client.content.Content;
-import java.util.function.UnaryOperator;
-import com.microsoft.playwright.options.FilePayload;
-import com.microsoft.playwright.Route;
-import com.microsoft.playwright.FileChooser;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.microsoft.playwright.FileChooser;
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.chainmail.client.content.Content;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +38,9 @@ class SelfUpdateTest extends BrowserTest {
       assertNotTaken(first);
 
       FileChooser camera =
-          first.page().waitForFileChooser(() -> first.find(".composer [type=file]").dispatchEvent("click"));
+          first
+              .page()
+              .waitForFileChooser(() -> first.find(".composer [type=file]").dispatchEvent("click"));
       second.open("Triage").press("Acknowledge", second.find("[data-index='" + call + "']"));
       assertThat(first.find(".banner.urgent")).hasCount(0);
       passTime(10, second, first);
@@ -86,12 +88,14 @@ class SelfUpdateTest extends BrowserTest {
   }
 
   @Test
-  void thePageOfAProcessThatComesBackAsAnotherReleaseShowsNothingOfItUntilReloaded() throws IOException {
+  void thePageOfAProcessThatComesBackAsAnotherReleaseShowsNothingOfItUntilReloaded()
+      throws IOException {
     Clinician nadia = enrol("restarter", "Nadia Karim");
     Clinician oscar = enrol("restart-desk", "Oscar Lund");
     ConversationId ward = nadia.found("Triage", oscar);
     Tab tab = browse(nadia).open("Triage");
-    tab.page().route("**/api/release", it -> it.fulfill(new Route.FulfillOptions().setBody("\"next\"")));
+    tab.page()
+        .route("**/api/release", it -> it.fulfill(new Route.FulfillOptions().setBody("\"next\"")));
     nadia.close();
     tab.composer().fill("Half a thought");
     oscar.say(ward, "give 5 mg");
@@ -124,6 +128,8 @@ class SelfUpdateTest extends BrowserTest {
   /** After every tab has twice had the chance. */
   private static void assertNotTaken(Tab tab) {
     tab.page().evaluate("new Promise((done) => setTimeout(done, 4500))");
-    assertEquals(true, tab.page().evaluate("navigator.serviceWorker.ready.then((it) => it.waiting !== null)"));
+    assertEquals(
+        true,
+        tab.page().evaluate("navigator.serviceWorker.ready.then((it) => it.waiting !== null)"));
   }
 }

@@ -19,6 +19,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;
@@ -37,6 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class VersionsModelTest {
   private static final int STEPS = 30;
+  private static final String TAG = "org.example.tag";
+  private static final String MENTION = "org.example.mention";
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("versions.seeds", 16));
@@ -53,6 +56,7 @@ class VersionsModelTest {
     String words;
     Optional<String> file = Optional.empty();
     boolean urgent;
+    Optional<String> tag = Optional.empty();
   }
 
   private static final class Story extends RestorableWard {
@@ -142,6 +146,13 @@ class VersionsModelTest {
         content = content.asUrgent();
         line.urgent = true;
       }
+      if (step % 4 == 1) {
+        content = content.with(Extension.of(TAG, words.getBytes(UTF_8)).asLasting().asCritical());
+        line.tag = Optional.of(words);
+      }
+      if (step % 3 == 1) {
+        content = content.with(Extension.of(MENTION, words.getBytes(UTF_8)));
+      }
       line.words = words;
       lines.put(words, line);
       post(device, corrects ? content.correcting(cited) : content);
@@ -173,6 +184,10 @@ class VersionsModelTest {
       assertThat(content.text()).as("stands for %s", words(version)).isEqualTo(line.words);
       assertThat(content.file().map(Attachment::name)).as(line.words).isEqualTo(line.file);
       assertThat(content.urgent()).as(line.words).isEqualTo(line.urgent);
+      assertThat(content.extension(TAG).map(it -> it.data().toStringUtf8())).isEqualTo(line.tag);
+      content
+          .extension(MENTION)
+          .ifPresent(it -> assertThat(it.data().toStringUtf8()).isEqualTo(line.words));
     }
 
     private void checkPage(SimulatedPage page, List<Message> versions, boolean mayLack)
@@ -192,6 +207,7 @@ class VersionsModelTest {
         assertThat(standing.get("text").asText())
             .as("%s", row)
             .isIn(line.words, line.words + "\n" + line.file.orElse(""));
+        assertThat(doubts.toString().contains("Update to see all")).isEqualTo(line.tag.isPresent());
         assertThat(current.isObject()).as("%s", row).isNotEqualTo(stands(version));
         if (stands(version)) {
           assertThat(row.path("file").path("name").asText()).isEqualTo(line.file.orElse(""));

@@ -137,6 +137,8 @@ export function conversation(id) {
     resend: (send, seen, instead) => post(`${at}/resend`, { send, ...instead, ...seen }),
     /** @param {number} index @returns {Promise<Excerpt>} */
     excerpt: (index) => get(`${at}/excerpt`, { index }),
+    /** @param {number} index @param {string} text what was searched for @returns {Promise<Hit>} */
+    hit: (index, text) => get(`${at}/hit`, { index, text }),
     /** @param {number} index of any version @returns {Promise<Latest>} */
     latest: (index) => get(`${at}/latest`, { index }),
     /** @param {{ draft: string, id: string, contents: string, files: PickedFile[] }} draft no contents removes it @returns {Promise<DraftChange>} */

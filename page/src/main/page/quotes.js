@@ -27,22 +27,21 @@ export function onChanged(id) {
 }
 
 /**
- * With its marks as last heard. They are asked for again if its conversation has changed since.
+ * As last heard. It is asked for again if its conversation has changed since, and with its words,
+ * because those of a withdrawn message are cut to match its correction's.
  * @template {Marks & { conversation: string, index: number }} T
- * @param {T} quote @returns {T}
+ * @param {T} quote @param {() => Promise<Marks>} [ask] @returns {T}
  */
-export function upToDate(quote) {
+export function upToDate(quote, ask = () => api.conversation(quote.conversation).excerpt(quote.index)) {
   const asOf = changes.get(newestPart(quote.conversation)) ?? 0;
   const entry = known.get(quote) ?? { asOf: -1, asking: false };
   known.set(quote, entry);
   if (entry.asOf !== asOf && !entry.asking) {
     Object.assign(entry, { asOf, asking: true });
-    void api
-      .conversation(quote.conversation)
-      .excerpt(quote.index)
+    void ask()
       .then(
-        ({ current, disowned, doubts }) => ({ current, disowned, doubts }),
-        () => unchecked({ ...quote, ...entry.marks }),
+        (fresh) => ({ current: undefined, ...fresh }),
+        () => ({ ...entry.marks, ...unchecked({ ...quote, ...entry.marks }) }),
       )
       .then((marks) => {
         Object.assign(entry, { marks, asking: false });

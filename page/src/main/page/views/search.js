@@ -1,4 +1,4 @@
-import { device } from "../api.js";
+import * as api from "../api.js";
 import { whoHolds } from "../dialogs/on-call.js";
 import { html, nothing } from "../lit.js";
 import { go, goOnceCreated } from "../navigation.js";
@@ -37,7 +37,7 @@ function roles() {
 
 /** @param {Role} found */
 function role(found) {
-  const write = () => attempt(() => goOnceCreated(device.writeToRole(found.id)));
+  const write = () => attempt(() => goOnceCreated(api.device.writeToRole(found.id)));
   return html`<li>
     <button class="line hit" @click=${write}>
       ${avatar(found.name, found.name, "ward")}
@@ -81,6 +81,10 @@ function rest({ unsearched, offline, behind, next }) {
 function hit({ conversation, excerpt, marks }) {
   const summary = state.conversations.get(newestPart(conversation));
   if (!summary) return nothing;
+  const shown = upToDate(/** @type {Excerpt & Partial<Hit>} */ (excerpt), async () => {
+    const again = await api.conversation(conversation).hit(excerpt.index, search.text);
+    return { ...again.excerpt, marks: again.marks };
+  });
   return html`
     <li>
       <button class="line hit" @click=${() => go(conversation, excerpt.index)}>
@@ -89,7 +93,7 @@ function hit({ conversation, excerpt, marks }) {
         <time>${timeOrDate(excerpt.at)}</time>
         <span class="preview"
           ><bdi>${excerpt.sender.name}</bdi>:
-          <bdi>${quoted(upToDate(excerpt), directed(excerpt.text, marking(marks)))}</bdi></span
+          <bdi>${quoted(shown, directed(shown.text, marking(shown.marks ?? marks)))}</bdi></span
         >
       </button>
     </li>

@@ -1,5 +1,7 @@
 package org.chainmail.page;
 
+import java.util.OptionalInt;
+import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caution;
@@ -15,18 +17,56 @@ import org.jspecify.annotations.Nullable;
  * @param annotations complete for every message that is quoted
  */
 record Excerpts(Annotations annotations, People people) {
+  private static final String TOO_MANY_CHANGES = "(too many changes to quote: read it in full)";
+
   Shown.Excerpt of(Message written) {
     Message message = annotations.completed(written);
-    return of(
-        message,
+    String alone =
         annotations
-            .successorOf(message)
-            .or(() -> annotations.predecessorOf(message))
+            .predecessorOf(message)
             .map(other -> Excerpt.contrasting(message, other))
-            .orElseGet(() -> Excerpt.of(message)));
+            .orElseGet(() -> Excerpt.of(message));
+    return of(message, alone, OptionalInt.empty());
   }
 
-  Shown.Excerpt of(Message message, String text) {
+  /** With a position in its {@linkplain Excerpt#wordsOf words} in sight. */
+  Shown.Excerpt around(Message written, int position) {
+    Message message = annotations.completed(written);
+    String words = message.content().map(Excerpt::wordsOf).orElseGet(() -> Excerpt.of(message));
+    return of(message, Excerpt.around(words, position), OptionalInt.of(position));
+  }
+
+  /** What a correction withdrew, for the box above its own words. */
+  Shown.Excerpt replaced(Message earlier, Message correction) {
+    Optional<Contrast> both = contrast(earlier, correction, OptionalInt.empty());
+    return shown(earlier, both.map(Contrast::withdrawn).orElse(TOO_MANY_CHANGES), null);
+  }
+
+  /** What stands in a message's place, if it has been corrected. */
+  Shown.@Nullable Excerpt current(Message message) {
+    return annotations.successorOf(message).isPresent() ? of(message).current() : null;
+  }
+
+  private Shown.Excerpt of(Message message, String alone, OptionalInt wanted) {
+    Message successor = annotations.successorOf(message).orElse(null);
+    if (successor == null) {
+      return shown(message, alone, null);
+    }
+    String whole = Excerpt.wordsBeside(successor, message);
+    Contrast both =
+        contrast(message, successor, wanted)
+            .orElse(
+                new Contrast(
+                    alone, whole.length() <= Contrast.MOST_CHARS ? whole : TOO_MANY_CHANGES));
+    return shown(message, both.withdrawn(), shown(successor, both.standing(), null));
+  }
+
+  private static Optional<Contrast> contrast(Message earlier, Message later, OptionalInt wanted) {
+    return Contrast.of(
+        Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier), wanted);
+  }
+
+  private Shown.Excerpt shown(Message message, String text, Shown.@Nullable Excerpt current) {
     return new Shown.Excerpt(
         message.conversation().toString(),
         message.index(),
@@ -37,15 +77,7 @@ record Excerpts(Annotations annotations, People people) {
         Caution.doubtsAbout(message, annotations).stream()
             .flatMap(doubt -> doubt.brief().stream())
             .toList(),
-        current(message));
-  }
-
-  /** What stands in a message's place, if it has been corrected. */
-  Shown.@Nullable Excerpt current(Message message) {
-    return annotations
-        .successorOf(message)
-        .map(successor -> of(successor, Excerpt.contrasting(successor, message)))
-        .orElse(null);
+        current);
   }
 
   static Shown.@Nullable FileLabel fileOf(Content content) {

@@ -172,7 +172,7 @@ final class Rows {
         citation.kind() == Citation.Kind.CORRECTION
             ? original
                 .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
-                .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
+                .map(replaced -> excerpts.replaced(replaced, by))
             : original.map(it -> excerpts.of(it));
     Optional<Annotations.Elsewhere> elsewhere =
         quoted.isEmpty() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT
@@ -186,7 +186,7 @@ final class Rows {
               .filter(_ -> citation.kind() == Citation.Kind.CORRECTION);
       quoted =
           replaced.isPresent()
-              ? replaced.map(it -> excerpts.of(it, Excerpt.contrasting(it, by)))
+              ? replaced.map(it -> excerpts.replaced(it, by))
               : elsewhere
                   .get()
                   .part()

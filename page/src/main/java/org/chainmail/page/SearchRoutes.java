@@ -1,5 +1,6 @@
 package org.chainmail.page;
 
+import org.chainmail.client.content.Excerpt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class SearchRoutes {
 
   void addTo(Routes routes) {
     routes.add("GET search", this::search);
+    routes.get("hit", this::quoteAgain);
   }
 
   private void search(Call call) {
@@ -94,23 +96,38 @@ final class SearchRoutes {
       answer(search, shown, call);
       return;
     }
-    MessageSearch.Hit hit = hits.get(shown.size());
-    Message message = hit.message();
+    Message message = hits.get(shown.size()).message();
     ConversationCore conversation = device.conversation(message.conversation());
     readings.readBackTo(
         message.index(),
         conversation,
         call,
         () -> {
-          Shown.Excerpt excerpt =
-              presenter
-                  .excerpts(Routes.summaryOf(conversation), message.index())
-                  .of(message, hit.excerpt());
-          shown.add(
-              new Shown.Hit(
-                  conversation.id().toString(), excerpt, search.matchesIn(excerpt.text())));
+          shown.add(hit(search, conversation, message));
           quote(search, hits, shown, call);
         });
+  }
+
+  /** For a hit on screen, whose message may since have been corrected. */
+  private void quoteAgain(ConversationCore part, Call call) {
+    MessageSearch search =
+        new MessageSearch(_ -> part.history(), List.of(), call.request().text("text"));
+    long index = call.request().number("index");
+    Citing.withStored(
+        part,
+        index,
+        call,
+        message ->
+            readings.readBackTo(index, part, call, () -> call.answer(hit(search, part, message))));
+  }
+
+  private Shown.Hit hit(MessageSearch search, ConversationCore part, Message message) {
+    String words = message.content().map(Excerpt::wordsOf).orElse("");
+    Shown.Excerpt excerpt =
+        presenter
+            .excerpts(Routes.summaryOf(part), message.index())
+            .around(message, search.firstMatchIn(words));
+    return new Shown.Hit(part.id().toString(), excerpt, search.matchesIn(excerpt.text()));
   }
 
   private void answer(MessageSearch search, List<Shown.Hit> hits, Call call) {

@@ -30,31 +30,35 @@ public final class Excerpt {
     return around(words(message), 0);
   }
 
+  /** All its words but a file that both versions have, since that has not been withdrawn. */
+  public static String wordsBeside(Message message, Message other) {
+    boolean sameFile = chunksOf(message).isPresent() && chunksOf(message).equals(chunksOf(other));
+    return sameFile ? caption(message) : words(message);
+  }
+
   /**
-   * From just before where two versions differ, so that they cannot be quoted alike. A file that
-   * both have is left out, since it has not been withdrawn.
+   * From just before where two versions first differ. It can miss later changes, so it is for a
+   * version that is quoted alone, and not as what the other was corrected to.
    */
-  public static String contrasting(Message message, Message otherVersion) {
-    boolean sameFile =
-        chunksOf(message).isPresent() && chunksOf(message).equals(chunksOf(otherVersion));
-    String words = sameFile ? caption(message) : words(message);
-    String other = sameFile ? caption(otherVersion) : words(otherVersion);
+  public static String contrasting(Message version, Message otherVersion) {
+    String words = wordsBeside(version, otherVersion);
+    String other = wordsBeside(otherVersion, version);
     int shared = Strings.commonPrefix(words, other).length();
     return around(words, shared < DIFFERENCE_IN_SIGHT_CHARS || words.equals(other) ? 0 : shared);
   }
 
   /** From the start of a word shortly before a position. */
   public static String around(String text, int position) {
-    BreakIterator breaks = BreakIterator.getLineInstance(Locale.ROOT);
-    breaks.setText(text);
-    int start = position <= CONTEXT_CHARS ? 0 : cutBefore(breaks, text, position - CONTEXT_CHARS);
+    int start = position <= CONTEXT_CHARS ? 0 : cutBefore(text, position - CONTEXT_CHARS);
     int end =
-        text.length() - start <= CHARS ? text.length() : cutBefore(breaks, text, start + CHARS);
+        text.length() - start <= CHARS ? text.length() : cutBefore(text, start + CHARS);
     return (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
   }
 
   /** Between words if any end nearby, so that "250" is not cut to "25". */
-  private static int cutBefore(BreakIterator breaks, String text, int position) {
+  public static int cutBefore(String text, int position) {
+    BreakIterator breaks = BreakIterator.getLineInstance(Locale.ROOT);
+    breaks.setText(text);
     int boundary = breaks.preceding(position + 1);
     if (position - boundary <= CONTEXT_CHARS) {
       return boundary;

@@ -152,6 +152,11 @@ public class MessageSearch {
     return !query.words().isEmpty() && query.matches(title);
   }
 
+  /** Zero if there is none. */
+  public int firstMatchIn(String text) {
+    return matchesIn(text).stream().findFirst().map(Match::start).orElse(0);
+  }
+
   public List<Match> matchesIn(String text) {
     return WORD.matcher(text)
         .results()
@@ -226,10 +231,6 @@ public class MessageSearch {
         .content()
         .map(Excerpt::wordsOf)
         .filter(query::matches)
-        .map(
-            words -> {
-              int first = matchesIn(words).stream().findFirst().map(Match::start).orElse(0);
-              return new Hit(message, Excerpt.around(words, first));
-            });
+        .map(words -> new Hit(message, Excerpt.around(words, firstMatchIn(words))));
   }
 }

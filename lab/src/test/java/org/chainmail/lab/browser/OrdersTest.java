@@ -1,5 +1,6 @@
 package org.chainmail.lab.browser;
 
+import java.util.List;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -234,6 +235,35 @@ class OrdersTest extends WardTest {
             });
 
     assertThat(fast.message("Heparin given")).containsText("Its time is wrong");
+  }
+
+  @Test
+  void everyQuotationOfANoteWithTwoChangedDosesHasBoth() {
+    String note =
+        "Handover for bed 4, Mr Jones, day two after his hip replacement: gabapentin %d mg at night. "
+            + "He walked to the door, and the wound is clean and dry. ".repeat(6)
+            + "For breakthrough pain, morphine %d mg by mouth.";
+    long first = oscar.say(ward, note.formatted(30, 50));
+    tab.open("Triage").actOn("morphine 50", "Reply");
+    tab.search("morphine 50");
+    assertThat(tab.find(".hit")).containsText("morphine 50 mg");
+
+    oscar.correct(ward, first, note.formatted(100, 5));
+
+    Pattern withdrawn = Pattern.compile("gabapentin 30 mg.*morphine 50 mg", Pattern.DOTALL);
+    Pattern standing = Pattern.compile("gabapentin 100 mg.*morphine 5 mg", Pattern.DOTALL);
+    assertThat(tab.saved("morphine 50").locator(".quote")).containsText(standing);
+    assertThat(tab.saved("morphine 5 mg").locator(".quote")).containsText(withdrawn);
+    for (String place : List.of(".hit", ".composer")) {
+      assertThat(tab.find(place + " s.quoted")).containsText(withdrawn);
+      assertThat(tab.find(place + " span.quoted")).containsText(standing);
+    }
+    assertThat(tab.find(".hit mark")).hasText(new String[] {"morphine", "50"});
+    tab.screenshot("two-changed-doses");
+    tab.usePhone(390, 720);
+    assertThat(
+            tab.find(".composer span.quoted").evaluate("it => it.scrollHeight - it.clientHeight"))
+        .isEqualTo(0);
   }
 
   /** One that looks old makes a device ask the time. Unprompted, that takes up to a minute. */

@@ -94,6 +94,13 @@ export class Composer {
     this.turnTo(draft);
   }
 
+  /** As stopCiting, for a key that is easily pressed: a correction is only set aside. */
+  stepBack() {
+    if (isCorrection(this.draft)) this.#correction = undefined;
+    else this.stopCiting();
+    redraw();
+  }
+
   stopCiting() {
     const { draft } = this;
     if (isCorrection(draft)) draft.discard();

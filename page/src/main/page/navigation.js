@@ -9,7 +9,7 @@ import { newestPart } from "./wards.js";
 function show(id, index) {
   if (state.open?.id !== id) {
     state.open?.close();
-    state.open = id && state.conversations.has(id) ? new OpenConversation(id, index) : undefined;
+    state.open = id && state.conversations.has(id) ? new OpenConversation(id, index, state.open) : undefined;
   } else if (index !== undefined) {
     state.open?.jumpTo(index);
   }

@@ -48,18 +48,23 @@ export class OpenConversation {
   /** From when the tab is hidden until it shows where the user left off. Nothing counts as seen. */
   away = document.hidden;
   #openAt;
+  #termsBefore;
   #leftAtBottom = true;
   #catchUps = 0;
   /** @type {Promise<unknown>} */
   #loads = Promise.resolve();
   #waiting = new Set();
 
-  /** @param {string} id @param {number} [index] the message to open at */
-  constructor(id, index) {
+  /**
+   * @param {string} id @param {number} [index] the message to open at
+   * @param {OpenConversation} [before] what was on screen until now
+   */
+  constructor(id, index, before) {
     this.id = id;
     this.api = api.conversation(id);
     this.composer = composerFor(id);
-    this.composer.takeUpLatest();
+    if (before?.composer === this.composer) this.#termsBefore = before.terms;
+    else this.composer.takeUpLatest();
     this.downloads = new Downloads(this);
     this.readers = new Readers(this);
     this.viewport = new Viewport(this);
@@ -75,13 +80,22 @@ export class OpenConversation {
     return /** @type {Summary} */ (state.conversations.get(this.id));
   }
 
+  /**
+   * What decides whether I can write. Until a new part has its members, that is the detail of the
+   * part that was on screen, so that the box is never taken from under someone's fingers.
+   * @returns {Detail | undefined}
+   */
+  get terms() {
+    return this.detail?.members.length ? this.detail : (this.#termsBefore ?? this.detail);
+  }
+
   get membership() {
-    return this.detail?.members.find(({ person }) => person.user === state.me.user);
+    return this.terms?.members.find(({ person }) => person.user === state.me.user);
   }
 
   get canWrite() {
-    const { detail } = this;
-    const ended = detail?.standing.state === "forked" || detail?.waitingFor.includes("SUCCESSOR");
+    const { terms } = this;
+    const ended = terms?.standing.state === "forked" || terms?.waitingFor.includes("SUCCESSOR");
     return this.membership !== undefined && !ended;
   }
 
@@ -230,11 +244,11 @@ export class OpenConversation {
     return { ...this.sight.testify(), earlier };
   }
 
-  send() {
+  async send() {
     const { draft } = this.composer;
     if (isBlank(draft.writing)) return;
     state.problem = "";
-    if (correctsNothing(draft.writing)) void attempt(() => this.#sendUnlessItStands(draft));
+    if (correctsNothing(draft.writing)) await attempt(() => this.#sendUnlessItStands(draft));
     else this.#send(draft);
   }
 

@@ -3,19 +3,65 @@
 /** @import { IconName } from "../parts.js" */
 import { inheritedFile, isBlank } from "../draft.js";
 import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
-import { html, live, nothing, ref, repeat } from "../lit.js";
+import { html, keyed, live, nothing, ref, repeat } from "../lit.js";
 import { upToDate } from "../quotes.js";
 import { previewOf } from "../unsent.js";
 import { nameOf } from "../words.js";
 import { fileLabel } from "./attachment.js";
-import { icon, iconButton, inputOf, submitting } from "../parts.js";
+import { icon, iconButton, inputOf } from "../parts.js";
 import { quoted } from "./quotation.js";
 import { directed } from "./text.js";
 
 const BOUNCE_MS = 500;
-/** When Enter last sent a correction, if the box has not been touched since. */
-let uncoveredAt = -Infinity;
-const onTouched = () => (uncoveredAt = -Infinity);
+/** The writing that the last send left in the box, by its id, which any change to it ends. */
+let uncovered = { id: "", at: -Infinity };
+
+/**
+ * Sending a correction uncovers the draft beneath it, which a key that bounces must not send.
+ * @param {OpenConversation} open @param {Event} press
+ */
+async function send(open, press) {
+  press.preventDefault();
+  const { draft } = open.composer;
+  if (draft.writing.id === uncovered.id && press.timeStamp - uncovered.at < BOUNCE_MS) return;
+  await open.send();
+  if (open.composer.draft !== draft) uncovered = { id: open.composer.draft.writing.id, at: press.timeStamp };
+}
+
+/** What the textarea was made for, and holds by the user's own typing. @type {{ draft?: Draft, text: string }} */
+let box = { text: "" };
+
+/**
+ * A browser's undo history lasts as long as its textarea, and would bring back words that were sent
+ * or withdrawn. So any text that was not typed there gets a new one.
+ * @param {Draft} draft @param {(event: KeyboardEvent) => void} onKey
+ */
+function textBox(draft, onKey) {
+  const { text } = draft.writing;
+  if (box.draft !== draft || box.text !== text) box = { draft, text };
+  /** @param {Event} event */
+  const onInput = (event) => {
+    box.text = inputOf(event).value;
+    draft.change({ text: box.text });
+  };
+  return keyed(
+    box,
+    html`<textarea
+      id="writing"
+      rows="1"
+      dir="auto"
+      aria-label="Message"
+      placeholder="Write a message"
+      spellcheck="false"
+      autocomplete="off"
+      translate="no"
+      .value=${live(text)}
+      @input=${onInput}
+      @keydown=${onKey}
+      @paste=${(/** @type {ClipboardEvent} */ event) => paste(draft, event)}
+    ></textarea>`,
+  );
+}
 
 /** @param {OpenConversation} open */
 export function composer(open) {
@@ -25,13 +71,10 @@ export function composer(open) {
   /** @param {KeyboardEvent} event */
   const onKey = (event) => {
     if (isForInputMethod(event)) return;
-    if (event.key === "Escape") open.composer.stopCiting();
+    if (event.key === "Escape") open.composer.stepBack();
     if (event.key !== "Enter" || event.shiftKey || onTouchScreen()) return;
     event.preventDefault();
-    // Sending a correction uncovers the draft beneath it, which a key that is held or bounces must not send.
-    if (event.repeat || event.timeStamp - uncoveredAt < BOUNCE_MS) return;
-    if (writing.cites?.kind === "correction") uncoveredAt = event.timeStamp;
-    open.send();
+    if (!event.repeat) void send(open, event);
   };
   /** @param {Event} event */
   const onFiles = (event) => {
@@ -41,7 +84,8 @@ export function composer(open) {
   return html`
     <form
       class="composer ${writing.urgent ? "urgent" : ""}"
-      @submit=${submitting(() => open.send())}
+      ${ref(focusOnArrival)}
+      @submit=${(/** @type {Event} */ event) => send(open, event)}
     >
       <div class="extras">
         ${draftsAside(open, open.composer.setAside)}
@@ -53,21 +97,7 @@ export function composer(open) {
           (file) => attached(file, () => draft.detach(file)),
         )}
       </div>
-      <textarea
-        rows="1"
-        dir="auto"
-        aria-label="Message"
-        placeholder="Write a message"
-        spellcheck="false"
-        autocomplete="off"
-        .value=${live(writing.text)}
-        ${ref(focusOnArrival)}
-        @input=${(/** @type {Event} */ event) => open.composer.draft.change({ text: inputOf(event).value })}
-        @beforeinput=${onTouched}
-        @blur=${onTouched}
-        @keydown=${onKey}
-        @paste=${(/** @type {ClipboardEvent} */ event) => paste(draft, event)}
-      ></textarea>
+      ${textBox(draft, onKey)}
       <div class="tools">
         <label class="icon-button" title="Attach photos or files">
           ${icon("attach")}<input
@@ -128,9 +158,9 @@ export const draftsAside = (open, drafts) =>
 /** A phone puts its keyboard away when a button takes the focus. @param {MouseEvent} event */
 const keepKeyboardUp = (event) => event.preventDefault();
 
-/** @param {Element | undefined} box */
-function focusOnArrival(box) {
-  if (box instanceof HTMLElement && !onTouchScreen()) queueMicrotask(() => box.focus());
+/** @param {Element | undefined} form */
+function focusOnArrival(form) {
+  if (form && !onTouchScreen()) queueMicrotask(focusComposer);
 }
 
 /** @param {Draft} draft @param {"urgent" | "strict"} option @param {IconName} symbol @param {string} label @param {string} hint */

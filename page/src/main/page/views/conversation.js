@@ -3,7 +3,7 @@ import * as api from "../api.js";
 import { about } from "../dialogs/about.js";
 import { whoHolds } from "../dialogs/on-call.js";
 import { draftsIn } from "../draft.js";
-import { html, nothing } from "../lit.js";
+import { html, keyed, nothing } from "../lit.js";
 import { backToList, go } from "../navigation.js";
 import { attempt, state } from "../state.js";
 import { earlierParts, newestPart } from "../wards.js";
@@ -15,7 +15,7 @@ import { timeline } from "./timeline.js";
 
 /** @param {OpenConversation} open */
 export function conversation(open) {
-  const { summary, detail } = open;
+  const { summary, detail, terms } = open;
   return html`
     <section class="conversation" aria-labelledby="title">
       <header>
@@ -27,8 +27,8 @@ export function conversation(open) {
         </div>
         ${iconButton("people", "Members and export", () => about(open))}
       </header>
-      ${detail ? standingPanel(open, detail) : nothing} ${timeline(open)} ${outbox(open)}
-      ${unreadBeforeRestore(open)} ${detail ? footer(open, detail) : nothing}
+      ${detail ? standingPanel(open, detail) : nothing} ${keyed(open, timeline(open))}
+      ${outbox(open)} ${unreadBeforeRestore(open)} ${terms ? footer(open, terms) : nothing}
     </section>
   `;
 }

@@ -17,7 +17,7 @@ export function page() {
       <h1 class="unseen">Chainmail</h1>
       ${banners()}
       <div class="panes ${open ? "reading" : ""}">
-        ${sidebar()} ${open ? keyed(open, conversation(open)) : welcome()}
+        ${sidebar()} ${open ? keyed(open.composer, conversation(open)) : welcome()}
       </div>
       ${state.problem ? problem() : nothing}
     </main>

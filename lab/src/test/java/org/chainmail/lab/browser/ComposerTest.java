@@ -277,6 +277,51 @@ class ComposerTest extends WardTest {
     assertThat(tab.message("For bed 4")).containsText("ecg-1.pdf");
   }
 
+  @Test
+  void aSpaceBarThatBouncesOnSendSendsTheCorrectionAndNotTheDraftBeneath() {
+    nadia.say(ward, "Bed 9: 5 mg");
+    tab.open("Triage").composer().fill("Bed 4: insulin 10");
+    tab.actOn("5 mg", "Correct");
+    tab.composer().fill("Bed 9: 6 mg");
+    tab.page().evaluate("void Object.defineProperty(Event.prototype, 'timeStamp', { value: 1 })");
+
+    tab.button("Send").focus();
+    tab.keys("Space", "Space");
+
+    assertThat(tab.saved("Bed 9: 5 mg")).containsText("6 mg");
+    assertThat(tab.composer()).hasValue("Bed 4: insulin 10");
+  }
+
+  @Test
+  void escapeSetsATypedCorrectionAside() {
+    nadia.say(ward, "Bed 4: morphine 5 mg");
+    tab.open("Triage").actOn("morphine", "Correct");
+    tab.composer().fill("Bed 4: morphine 5 mg, but not if drowsy");
+
+    tab.keys("Escape", "Escape");
+
+    assertThat(tab.composer()).isEmpty();
+    assertThat(tab.find(".aside")).containsText("but not if drowsy");
+    tab.actOn("morphine", "Correct");
+    assertThat(tab.composer()).hasValue("Bed 4: morphine 5 mg, but not if drowsy");
+  }
+
+  @Test
+  void undoTakesBackOnlyWhatWasTypedForThisMessage() {
+    nadia.say(ward, "Bed 4: morphine 50 mg");
+    tab.open("Triage").actOn("morphine", "Correct");
+    assertThat(tab.composer()).hasValue("Bed 4: morphine 50 mg");
+    tab.keys("Control+a", "Backspace");
+    tab.page().keyboard().type("Bed 4: morphine 5 mg\nHome");
+    assertThat(tab.composer()).hasValue("Home");
+
+    for (int i = 0; i < 30; i++) {
+      tab.keys("Control+z");
+      assertThat("Home").startsWith(tab.composer().inputValue());
+    }
+    assertThat(tab.composer()).isEmpty();
+  }
+
   private void awaitDraftKept(boolean kept) {
     await()
         .atMost(Chromium.PATIENCE)

@@ -1,5 +1,7 @@
 package org.chainmail.lab.browser;
 
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
 import com.microsoft.playwright.Locator;
@@ -14,17 +16,17 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A restore concerns everybody, so this has a hospital of its own. */
+/** A restore concerns everybody, so each test has a hospital of its own. */
 class RestoredPageTest extends BrowserTest {
-  private static Hospital hospital;
+  private Hospital hospital;
 
-  @BeforeAll
-  static void startHospital() throws IOException {
+  @BeforeEach
+  void startHospital() throws IOException {
     hospital = new Hospital();
   }
 
-  @AfterAll
-  static void stopHospital() throws Exception {
+  @AfterEach
+  void stopHospital() throws Exception {
     hospital.close();
   }
 
@@ -45,9 +47,7 @@ class RestoredPageTest extends BrowserTest {
     Tab his = browse(ben);
     hers.composer().fill("half a thought");
 
-    try (AuthorityClient authority = hospital.authority()) {
-      authority.announceRestore(Map.of(ward.shard(), 1 - ward.shard()));
-    }
+    announceRestore(ward);
     assertThat(hers.find(".panel")).containsText("restored from a backup");
     ben.say(ward, "we go on");
     assertThat(hers.find(".timeline > .message")).containsText("we go on");
@@ -71,6 +71,35 @@ class RestoredPageTest extends BrowserTest {
     assertThat(tablet.line("Ward 7")).containsText("2 mg");
     assertThat(tablet.find(".line")).hasCount(1);
     assertThat(tablet.find(".line .count")).hasCount(0);
+  }
+
+  @Test
+  void noKeyIsLostWhileTheWardMovesToItsNewPart() throws IOException {
+    Clinician ada = enrol("Ada Stone");
+    Clinician ben = enrol("Ben Weber");
+    ConversationId ward = ada.found("Ward 7", ben);
+    ben.device().catchUp().join();
+    Tab hers = browse(ada).open("Ward 7");
+    announceRestore(ward);
+    assertThat(hers.find(".panel")).containsText("restored from a backup");
+    hers.composer().fill("0.5g");
+    hers.keys("ArrowLeft");
+    HeldLoads newPart = new HeldLoads(hers, "conversations/(?!" + ward + ").*/page[?]");
+
+    ben.say(ward, "we go on");
+    newPart.awaitOne();
+    hers.keys("Space");
+    newPart.release();
+    assertThat(hers.saved("we go on")).isVisible();
+    hers.keys("m");
+
+    assertThat(hers.composer()).hasValue("0.5 mg");
+  }
+
+  private void announceRestore(ConversationId ward) throws IOException {
+    try (AuthorityClient authority = hospital.authority()) {
+      authority.announceRestore(Map.of(ward.shard(), 1 - ward.shard()));
+    }
   }
 
   /** Always by way of the first version, which lies before the restore. */

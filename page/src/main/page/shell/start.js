@@ -15,6 +15,7 @@ import {
 import { keepingAim } from "../pointer.js";
 import { onChanged } from "../quotes.js";
 import { drawWith, redraw, redrawWithin, state } from "../state.js";
+import { beneathTranslation } from "../translation.js";
 import { page } from "../views/page.js";
 import { newestPart, noteParts } from "../wards.js";
 
@@ -88,14 +89,14 @@ async function followDevice() {
 function draw() {
   state.open?.viewport.beforeDraw();
   const focused = document.activeElement;
-  render(page(), document.body);
-  // A line loses the focus when it moves up the list.
+  beneathTranslation(() => render(page(), document.body));
+  // A line loses the focus when it moves up the list, and the box when it is made anew.
   if (
     document.activeElement === document.body &&
     focused instanceof HTMLElement &&
     focused !== document.body
   )
-    focused.focus({ preventScroll: true });
+    (document.getElementById(focused.id) ?? focused).focus({ preventScroll: true });
   state.open?.viewport.afterDraw();
   const title = pageTitle();
   if (document.title !== title) document.title = title;

@@ -196,10 +196,7 @@ record SendRoutes(
   private void cancel(ConversationCore conversation, Call call) {
     SendId id = earlierSend(call);
     conversation.cancel(id);
-    unfinished
-        .message(id)
-        .filter(message -> message.state() instanceof WaitingMessage.Moving)
-        .ifPresent(message -> uploads.stop(message, Outboxes.inPlainWords(Refusal.CANCELLED)));
+    uploads.cancel(id);
     call.done();
   }
 

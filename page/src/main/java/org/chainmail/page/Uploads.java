@@ -53,13 +53,15 @@ final class Uploads implements DeviceListener {
   /** Of each message that is moving. Nothing moves after a restart, so this need not be stored. */
   private final Map<SendId, Wait> waits = new HashMap<>();
 
+  /** Of each further file of a Send: the message with its words, until that is saved. */
+  private final Map<SendId, SendId> awaitedWords = new HashMap<>();
+
   private long piecesHeard;
 
   /**
-   * @param followers the further files that were sent with it
    * @param laterWords what the user has sent since, which does not wait for it
    */
-  private record Wait(long sinceMillis, List<SendId> followers, Set<SendId> laterWords) {}
+  private record Wait(long sinceMillis, Set<SendId> laterWords) {}
 
   Uploads(Session session, Unfinished unfinished) {
     this.session = session;
@@ -69,15 +71,15 @@ final class Uploads implements DeviceListener {
   /** For the messages of one Send, each of which has a file. */
   void start(List<WaitingMessage> messages) {
     long nowMillis = session.device().time().hospitalMillis();
+    WaitingMessage first = messages.getFirst();
     for (WaitingMessage message : messages) {
-      List<SendId> followers =
-          message.equals(messages.getFirst()) && !message.content().text().isEmpty()
-              ? messages.stream().skip(1).map(WaitingMessage::id).toList()
-              : List.of();
-      waits.put(message.id(), new Wait(nowMillis, followers, new HashSet<>()));
+      if (!message.equals(first) && !first.content().text().isEmpty()) {
+        awaitedWords.put(message.id(), first.id());
+      }
+      waits.put(message.id(), new Wait(nowMillis, new HashSet<>()));
       unfinished.put(message.in(new WaitingMessage.Moving()));
     }
-    startNext(messages.getFirst().conversation());
+    startNext(first.conversation());
   }
 
   /** The user has sent a message that goes ahead of all that are moving. */
@@ -87,25 +89,33 @@ final class Uploads implements DeviceListener {
         .forEach(wait -> wait.laterWords.add(words));
   }
 
-  void stop(WaitingMessage message, String reason) {
-    halt(message, reason);
+  /** Whether the message is still here or has gone on to the outbox. */
+  void cancel(SendId id) {
+    moving(id).ifPresent(message -> giveUp(message, Outboxes.inPlainWords(Refusal.CANCELLED)));
+    stopFilesBehind(id, Refusal.EARLIER_SEND_VOIDED);
+  }
+
+  private Optional<WaitingMessage> moving(SendId id) {
+    return unfinished.message(id).filter(it -> it.state() instanceof WaitingMessage.Moving);
+  }
+
+  private void giveUp(WaitingMessage message, String reason) {
+    waits.remove(message.id());
+    awaitedWords.remove(message.id());
+    unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
+    stopFilesBehind(message.id(), Refusal.EARLIER_SEND_VOIDED);
     startNext(message.conversation());
   }
 
-  private void halt(WaitingMessage message, String reason) {
-    waits.remove(message.id());
-    unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
+  /** Files do not go without the words that were written for them. */
+  private void stopFilesBehind(SendId words, Refusal why) {
+    filesBehind(words).forEach(file -> giveUp(file, Outboxes.inPlainWords(why)));
   }
 
-  /** Files do not go without the words that were written for them. */
-  private void giveUp(WaitingMessage message, String reason) {
-    Optional.ofNullable(waits.get(message.id())).stream()
-        .flatMap(wait -> wait.followers.stream())
-        .flatMap(id -> unfinished.message(id).stream())
-        .filter(follower -> follower.state() instanceof WaitingMessage.Moving)
-        .toList()
-        .forEach(follower -> halt(follower, Outboxes.inPlainWords(Refusal.EARLIER_SEND_VOIDED)));
-    stop(message, reason);
+  private List<WaitingMessage> filesBehind(SendId words) {
+    return unfinished.messages().stream()
+        .filter(message -> words.equals(awaitedWords.get(message.id())))
+        .toList();
   }
 
   void onPieceOf(PickedFile file) {
@@ -117,7 +127,18 @@ final class Uploads implements DeviceListener {
 
   @Override
   public void onSettled(ConversationId conversation, SendId send, Outcome outcome) {
+    if (awaitedWords.containsValue(send)) {
+      session.after(Duration.ZERO, () -> onWordsSettled(send, outcome));
+    }
     running.values().forEach(upload -> session.after(Duration.ZERO, upload::advance));
+  }
+
+  private void onWordsSettled(SendId words, Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Saved _ -> filesBehind(words).forEach(file -> awaitedWords.remove(file.id()));
+      case Outcome.Refused(Refusal why) -> stopFilesBehind(words, why);
+      case Outcome.Pending _ -> stopFilesBehind(words, Refusal.EARLIER_SEND_VOIDED);
+    }
   }
 
   private void startNext(ConversationId conversation) {
@@ -219,7 +240,7 @@ final class Uploads implements DeviceListener {
     private void post() {
       Wait wait = Objects.requireNonNull(waits.get(message.id()));
       SendOptions options = message.options();
-      if (conversation.unsent().stream()
+      if (awaitedWords.containsKey(message.id()) || conversation.unsent().stream()
           .filter(send -> send.outcome().equals(Outcome.PENDING))
           .anyMatch(send -> message.options().strict() || wait.laterWords.contains(send.id()))) {
         return;

@@ -151,4 +151,29 @@ class UploadsTest extends WritingTest {
         .extracting(row -> row.getLong("index"))
         .containsExactly(1L);
   }
+
+  @Test
+  void cancellingTheFileThatBearsTheWordsStopsTheOthers() {
+    send(1, "old results", Map.of("files", List.of(scan, chart)));
+    givePiece(chart, 0, 3);
+
+    nurse.post(at + "cancel", Map.of("send", id(1)));
+
+    assertThat(doctor.texts()).isEmpty();
+    assertThat(outbox()).hasSize(2).allMatch(send -> send.startsWith("refused"));
+  }
+
+  @Test
+  void cancellingTheWordsOnceTheirFileIsSavedStopsTheOthersToo() {
+    send(1, "old results", Map.of("files", List.of(scan, chart), "urgent", true));
+    givePiece(scan, 0, 10);
+    givePiece(chart, 0, 3);
+    assertThat(outbox()).first().isEqualTo("pending: old results.");
+
+    nurse.post(at + "cancel", Map.of("send", id(1)));
+    hospital.pass(WITHOUT_AUTHORITY);
+
+    assertThat(doctor.texts()).isEmpty();
+    assertThat(outbox()).hasSize(2).allMatch(send -> send.startsWith("refused"));
+  }
 }

@@ -18,10 +18,14 @@ export function submitted(event, field) {
   return `${new FormData(/** @type {HTMLFormElement} */ (event.target)).get(field)}`;
 }
 
-/** Spelling is not checked, since some browsers send the words away for that. @param {string} verb @param {(phrase: string) => unknown} use */
-export const phraseForm = (verb, use) => html`
+/**
+ * Spelling is not checked, since some browsers send the words away for that.
+ * @param {string} verb @param {(phrase: string) => unknown} use @param {() => unknown} [onTyped]
+ */
+export const phraseForm = (verb, use, onTyped) => html`
   <form
     class="stack"
+    @input=${onTyped}
     @submit=${(/** @type {SubmitEvent} */ event) => use(submitted(event, "phrase"))}
   >
     <label class="field">

@@ -2,7 +2,7 @@
 
 import { post } from "page/api.js";
 import { phraseForm } from "page/dialogs/spare-keys.js";
-import { html, nothing } from "page/lit.js";
+import { html, keyed, nothing } from "page/lit.js";
 import { redraw } from "page/state.js";
 import { counted } from "page/words.js";
 import { entrance } from "./entrance-screen.js";
@@ -16,10 +16,22 @@ const SHARED = "shared";
 
 /** Whoever found that screen could add a passkey of their own. */
 const SECOND_STEP_MS = 2 * 60_000;
+/** With no key for so long, whoever was typing a phrase may have been called away. */
+const PHRASE_MS = 30_000;
 
 /** Whom the provider has just vouched for. @type {{ user: string, invitation: string } | undefined} */
 let vouched;
 let typing = false;
+/** Stands for the phrase's field. Emptying that would not do, since Undo fills it again. */
+let field = { typedAt: 0 };
+
+function dropPhrase() {
+  field = { typedAt: 0 };
+  redraw();
+}
+
+// Only the wall clock runs while a PC sleeps, and it can be set back.
+setInterval(() => field.typedAt && Math.abs(Date.now() - field.typedAt) > PHRASE_MS && dropPhrase(), 1000);
 
 export const isSharedPc = () => localStorage.getItem(SHARED) !== null;
 
@@ -43,6 +55,7 @@ function startOver() {
 /** @param {() => Promise<SpareSecret>} key @param {boolean} isNew whether the key is yet to be certified */
 function begin(key, isNew = false) {
   const invitation = vouched?.invitation ?? "";
+  dropPhrase();
   return entrance.work(async () => {
     const secret = await key();
     const locked = lockedStays().map(({ sealed }) => sealed);
@@ -57,6 +70,8 @@ const makePasskey = () =>
     async () => ({ secret: await passkeys.create(vouched?.user ?? "", "cross-platform") }),
     true,
   );
+
+const onTyped = () => (field.typedAt = Date.now());
 
 function typePhrase() {
   typing = true;
@@ -74,7 +89,7 @@ const withSpareKey = (verb) => html`
   ${
     typing
       ? html`<p class="hint">A passkey is safer here: whoever sees your phrase can use it.</p>
-          ${phraseForm(verb, (phrase) => begin(async () => ({ phrase })))}`
+          ${keyed(field, phraseForm(verb, (phrase) => begin(async () => ({ phrase })), onTyped))}`
       : html`<button class="link" @click=${typePhrase}>Use my recovery phrase</button>`
   }
 `;

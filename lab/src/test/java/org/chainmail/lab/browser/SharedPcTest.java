@@ -245,6 +245,31 @@ class SharedPcTest extends BrowserTest {
     browse(invitation).join();
   }
 
+  @Test
+  void aPhraseThatDidNotUnlockItIsNotLeftForTheNextPerson() {
+    pc.press("Lock");
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").pressSequentially(phrase + "x");
+
+    pc.press("Unlock");
+
+    assertThat(pc.find(".entrance [role=alert]")).isVisible();
+    assertThat(pc.page().getByLabel("Recovery phrase").inputValue()).isEmpty();
+    pc.page().getByLabel("Recovery phrase").press("Control+z");
+    assertThat(pc.page().getByLabel("Recovery phrase").inputValue()).isEmpty();
+  }
+
+  @Test
+  void aPhraseThatIsTypedAndLeftIsTakenOffTheScreen() {
+    pc.press("Lock");
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").fill(phrase);
+
+    pc.page().clock().setFixedTime(System.currentTimeMillis() + Duration.ofMinutes(1).toMillis());
+
+    assertThat(pc.page().getByLabel("Recovery phrase")).isEmpty();
+  }
+
   private void makePhrase(Tab tab) {
     tab.press("Make a recovery phrase");
     assertThat(tab.find(".phrase li")).hasCount(12);

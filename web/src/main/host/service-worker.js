@@ -23,6 +23,8 @@ async function dropEarlierReleases() {
 async function answer(request) {
   const isPage = request.url.replace(/[?#].*/, "") === worker.registration.scope;
   const kept = await caches.match(isPage ? "index.html" : request, { cacheName: CACHE });
+  // Many servers redirect index.html to its folder, and a browser opens no page from such an answer.
+  if (kept?.redirected) return new Response(kept.body, kept);
   return kept ?? fetch(request);
 }
 

@@ -31,7 +31,11 @@ public final class SiteCheck {
 
   /** Empty if every file is as the digest says. */
   public List<String> differencesFrom(Hash digest) throws IOException, InterruptedException {
-    byte[] sums = get(Site.SUMS).orElseThrow(() -> new IOException(page + " has no " + Site.SUMS));
+    HttpResponse<byte[]> list = get(Site.SUMS);
+    if (list.statusCode() != 200) {
+      throw new IOException(list.uri() + absence(list));
+    }
+    byte[] sums = list.body();
     if (!Hash.digest(sums).equals(digest)) {
       return List.of("it lists other files, whose digest is " + Hash.digest(sums));
     }
@@ -41,24 +45,42 @@ public final class SiteCheck {
       String path = parts.getLast();
       // People open the folder's own address, which a server may answer in another way.
       for (String asked : path.equals(Site.INDEX) ? List.of("", path) : List.of(path)) {
-        Optional<String> found = get(asked).map(bytes -> Hash.digest(bytes).toString());
-        if (!found.equals(Optional.of(parts.getFirst()))) {
-          differences.add(page.resolve(asked) + (found.isEmpty() ? " is missing" : " is changed"));
+        HttpResponse<byte[]> found = get(asked);
+        if (asked.equals(Site.INDEX) && leadsToFolder(found)) {
+          continue;
+        }
+        if (found.statusCode() != 200) {
+          differences.add(found.uri() + absence(found));
+        } else if (!Hash.digest(found.body()).toString().equals(parts.getFirst())) {
+          differences.add(found.uri() + " is changed");
         }
       }
     }
     return differences;
   }
 
-  private Optional<byte[]> get(String path) throws IOException, InterruptedException {
+  private boolean leadsToFolder(HttpResponse<?> response) {
+    List<String> folder = List.of(page.toString(), page.getRawPath(), "./", ".");
+    return isRedirect(response)
+        && response.headers().firstValue("Location").filter(folder::contains).isPresent();
+  }
+
+  private static String absence(HttpResponse<?> response) {
+    return isRedirect(response) ? " is redirected to another address" : " is missing";
+  }
+
+  private static boolean isRedirect(HttpResponse<?> response) {
+    return response.statusCode() / 100 == 3;
+  }
+
+  private HttpResponse<byte[]> get(String path) throws IOException, InterruptedException {
     URI file = page.resolve(path);
     try {
-      HttpResponse<byte[]> response =
+      return
           http.send(
               HttpRequest.newBuilder(file).timeout(PATIENCE).build(),
               HttpResponse.BodyHandlers.limiting(
                   HttpResponse.BodyHandlers.ofByteArray(), MOST_BYTES));
-      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
     } catch (IOException e) {
       throw new IOException("cannot fetch " + file + ": " + WebTrust.explain(e), e);
     }

@@ -1,5 +1,9 @@
 package org.chainmail.authority.page;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.SimpleFileServer;
+import com.sun.net.httpserver.HttpServer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +94,25 @@ class SiteTest {
     PageServer.HEADERS.forEach(
         (name, value) ->
             assertThat(nginx).contains("add_header %s \"%s\";".formatted(name, value)));
+  }
+
+  @Test
+  void aCheckLetsTheIndexLeadToItsFolderAndNamesAnyOtherRedirect(@TempDir Path folder)
+      throws Exception {
+    site.writeTo(folder);
+    HttpServer server = HttpServer.create(Transport.address("127.0.0.1", 0), 0);
+    server.createContext("/", SimpleFileServer.createFileHandler(folder));
+    for (String moved : List.of("/index.html", "/lib/core.wasm")) {
+      server.createContext(moved, HttpHandlers.of(301, Headers.of("Location", "/"), ""));
+    }
+    server.start();
+    URI page = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+    try {
+      assertThat(new SiteCheck(http, page).differencesFrom(site.digest()))
+          .containsExactly(page + "lib/core.wasm is redirected to another address");
+    } finally {
+      server.stop(0);
+    }
   }
 
   private List<String> differences(Hash digest) throws Exception {

@@ -1,5 +1,7 @@
 package org.chainmail.lab.browser;
 
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.Headers;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
 import java.io.IOException;
@@ -34,6 +36,21 @@ class ReleasesTest extends BrowserTest {
       second.page().reload();
       assertThat(second.find("meta[name=third]")).isAttached();
       assertThat(first.find("meta[name=third]")).isAttached();
+    }
+  }
+
+  @Test
+  void thePageOpensAgainFromAServerThatRedirectsItsIndex() throws IOException {
+    Hospital hospital = once(Hospital.class, Hospital::new);
+    try (SiteFolder site = new SiteFolder(hospital, dir.resolve("site"))) {
+      site.server()
+          .createContext("/index.html", HttpHandlers.of(301, Headers.of("Location", "/"), ""));
+      Tab tab = browse(site.link(hospital.invitation(new UserId("visitor"), "Vi Sitor"))).join();
+      tab.page().waitForFunction("() => navigator.serviceWorker.controller");
+
+      tab.page().reload();
+
+      assertThat(tab.find(".sidebar")).isVisible();
     }
   }
 }

@@ -70,6 +70,28 @@ class TextTest extends WardTest {
     tab.screenshot("links");
   }
 
+  @Test
+  void aLinkEndsWhereWritingWithoutSpacesGoesOn() {
+    tab.open("Triage")
+        .send(
+            """
+            请看https://a.example/heparin.pdf，然后给4床停用肝素。
+            （https://b.example/wiki/B型肝炎）を参照
+            https://c.example/heparin.pdfを見て
+            https://d.example/wiki/维生素K缺乏。好
+            https://e.example/x،ثم\
+            """);
+
+    assertThat(tab.message("停用肝素")).containsText("Saved as");
+    assertThat(tab.find(".text a").allTextContents())
+        .containsExactly(
+            "https://a.example/heparin.pdf",
+            "https://b.example/wiki/B型肝炎",
+            "https://c.example/heparin.pdf",
+            "https://d.example/wiki/维生素K缺乏",
+            "https://e.example/x");
+  }
+
   private static String asDrawn(Locator element) {
     return (String) element.evaluate(AS_DRAWN);
   }

@@ -64,8 +64,12 @@ final class Presenter {
     ConversationCore conversation = device.conversation(id);
     return conversation
         .summary()
-        // A title without a chain is this device's own founding, which may yet lose to another's.
-        .filter(summary -> summary.head().index() >= 0 || summary.title().isEmpty())
+        // A key without a chain is this device's own founding, which may yet lose to another's.
+        .filter(
+            summary ->
+                summary.head().index() >= 0
+                    || conversation.history().keys().isEmpty()
+                    || summary.status().state().accuses())
         .filter(summary -> hasLine(conversation, summary))
         .map(summary -> summary(conversation, summary));
   }

@@ -16,7 +16,6 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Version;
 import org.chainmail.client.text.Legible;

@@ -1,12 +1,12 @@
 package org.chainmail.page;
 
-import org.chainmail.client.content.Excerpt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.store.Recent;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;

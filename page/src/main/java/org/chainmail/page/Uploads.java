@@ -240,9 +240,11 @@ final class Uploads implements DeviceListener {
     private void post() {
       Wait wait = Objects.requireNonNull(waits.get(message.id()));
       SendOptions options = message.options();
-      if (awaitedWords.containsKey(message.id()) || conversation.unsent().stream()
-          .filter(send -> send.outcome().equals(Outcome.PENDING))
-          .anyMatch(send -> message.options().strict() || wait.laterWords.contains(send.id()))) {
+      if (awaitedWords.containsKey(message.id())
+          || conversation.unsent().stream()
+              .filter(send -> send.outcome().equals(Outcome.PENDING))
+              .anyMatch(
+                  send -> message.options().strict() || wait.laterWords.contains(send.id()))) {
         return;
       }
       Summary summary = Routes.summaryOf(conversation);

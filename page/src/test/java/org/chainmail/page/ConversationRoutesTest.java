@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.chainmail.client.NewConversation;
 import org.chainmail.device.PageWard.User;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 
 class ConversationRoutesTest extends WritingTest {
@@ -33,7 +38,35 @@ class ConversationRoutesTest extends WritingTest {
     assertThat(updatesOf(nurse)).contains(ward.toString());
   }
 
+  @Test
+  void aChatHasNoLineUntilItsFoundingIsSaved() {
+    nurse.cutOff();
+    List<ConversationId> founded = new ArrayList<>();
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onQueued(ConversationId conversation) {
+            founded.add(conversation);
+          }
+        };
+    StringBuilder lines = follow(nurse);
+
+    nurse.inStep(
+        (device, _) ->
+            device.found(
+                NewConversation.of("", List.of(new UserId("doctor"))),
+                device.newSendId(),
+                watcher));
+    hospital.pass(Duration.ofSeconds(5));
+
+    assertThat(lines).contains(ward.toString()).doesNotContain(founded.getFirst().toString());
+  }
+
   private String updatesOf(User user) {
+    return follow(user).toString();
+  }
+
+  private StringBuilder follow(User user) {
     StringBuilder lines = new StringBuilder();
     Reply stream =
         new Reply() {
@@ -54,6 +87,6 @@ class ConversationRoutesTest extends WritingTest {
         };
     user.inStep((_, page) -> page.handle(new Request("GET", "updates", new byte[0]), stream));
     hospital.pass(Duration.ofSeconds(5));
-    return lines.toString();
+    return lines;
   }
 }

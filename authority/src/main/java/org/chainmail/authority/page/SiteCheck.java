@@ -11,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.chainmail.authority.web.WebTrust;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Urls;
@@ -76,11 +75,9 @@ public final class SiteCheck {
   private HttpResponse<byte[]> get(String path) throws IOException, InterruptedException {
     URI file = page.resolve(path);
     try {
-      return
-          http.send(
-              HttpRequest.newBuilder(file).timeout(PATIENCE).build(),
-              HttpResponse.BodyHandlers.limiting(
-                  HttpResponse.BodyHandlers.ofByteArray(), MOST_BYTES));
+      return http.send(
+          HttpRequest.newBuilder(file).timeout(PATIENCE).build(),
+          HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MOST_BYTES));
     } catch (IOException e) {
       throw new IOException("cannot fetch " + file + ": " + WebTrust.explain(e), e);
     }

@@ -50,8 +50,7 @@ public final class Excerpt {
   /** From the start of a word shortly before a position. */
   public static String around(String text, int position) {
     int start = position <= CONTEXT_CHARS ? 0 : cutBefore(text, position - CONTEXT_CHARS);
-    int end =
-        text.length() - start <= CHARS ? text.length() : cutBefore(text, start + CHARS);
+    int end = text.length() - start <= CHARS ? text.length() : cutBefore(text, start + CHARS);
     return (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
   }
 

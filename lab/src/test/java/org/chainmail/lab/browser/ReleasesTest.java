@@ -1,9 +1,9 @@
 package org.chainmail.lab.browser;
 
-import com.sun.net.httpserver.HttpHandlers;
-import com.sun.net.httpserver.Headers;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
 import java.io.IOException;
 import java.util.List;
 import org.chainmail.protocol.UserId;

@@ -1,9 +1,9 @@
 package org.chainmail.lab.browser;
 
-import java.util.regex.Pattern;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +45,8 @@ class TranslatedPageTest extends WardTest {
       oscar.correct(ward, order, "morphine " + dose + " mg");
 
       String standing = "MORPHINE " + dose + " MG";
-      assertThat(tab.find(".line .preview")).hasText(Pattern.compile("^OSCAR[^:]*: " + standing + "$"));
+      assertThat(tab.find(".line .preview"))
+          .hasText(Pattern.compile("^OSCAR[^:]*: " + standing + "$"));
       assertThat(tab.find(".message:not(.corrected) .text")).hasText(standing);
       assertThat(tab.find(".corrected span.quoted").first()).hasText(standing);
     }

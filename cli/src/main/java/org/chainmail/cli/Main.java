@@ -16,11 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.ServiceLoader;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.NativeFolder;
+import org.chainmail.wire.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
@@ -173,8 +173,7 @@ public final class Main {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"chainmail " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"chainmail " + Release.NAME};
     }
   }
 }

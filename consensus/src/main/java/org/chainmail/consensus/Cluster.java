@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.placement.MapEdits;
+import org.chainmail.protocol.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,14 @@ public interface Cluster extends AutoCloseable {
 
     /** The members or the number of shards changed, or a shard was found to have lost data. */
     void onMapChange();
+
+    /**
+     * The active feature level. No link is kept to a node that does not support it. Any thread may
+     * ask.
+     */
+    default Level level() {
+      return Level.ONE;
+    }
 
     /** Why the node hears nothing from the authority, for the cluster's status. */
     default Optional<String> whyCutOff() {

@@ -33,6 +33,7 @@ import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
 import org.chainmail.consensus.replica.TransferPacer;
 import org.chainmail.consensus.storage.Disk;
+import org.chainmail.protocol.Level;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a started node, and routes what arrives on its links. */
@@ -189,6 +190,11 @@ final class ClusterNode implements Links.Receiver {
   @Override
   public void onReplaced() {
     workers.execute(replicas::close);
+  }
+
+  @Override
+  public Level activeLevel() {
+    return listener.level();
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.SlowNodes;
+import org.chainmail.wire.Release;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,8 @@ final class Gossip {
             .setFounding(map.getFounding())
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
+            .setRelease(Release.NAME)
+            .setLevel(listener.level().number())
             .setFull(spareBytes == 0)
             .setSpareMib(spareBytes >> 20)
             .setWarmingUp(exertion.explainsDelay(System.nanoTime()))

@@ -26,6 +26,7 @@ final class StatusView {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setReportedBy(self)
+            .setLevel(reports.of(self).getLevel())
             .setCreated(map.getVersion() > 0)
             .setMetaLeader(reports.leaderName(Groups.META).orElse(""));
     for (MapNode node : map.getNodesList()) {
@@ -33,6 +34,7 @@ final class StatusView {
           NodeStatus.newBuilder()
               .setSpec(node.getSpec())
               .setDraining(node.getDraining())
+              .setRelease(reports.of(node.getSpec().getName()).getRelease())
               .setCutOff(reports.of(node.getSpec().getName()).getCutOff())
               .setFull(reports.of(node.getSpec().getName()).getFull())
               .setSlow(reports.isSlow(node.getSpec().getName()))

@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
@@ -14,6 +15,8 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.Delivery;
@@ -162,6 +165,16 @@ record Dispatcher(DeviceParts parts)
     return !parts.conversations.sending().isEmpty()
         || !parts.requests.isIdle()
         || parts.readiness.isWaiting();
+  }
+
+  @Override
+  public Level supportedLevel() {
+    return Level.NEWEST;
+  }
+
+  @Override
+  public Optional<Revocation> signedLevelAbove(Level known) {
+    return parts.revocations.signedLevelAbove(known);
   }
 
   @Override

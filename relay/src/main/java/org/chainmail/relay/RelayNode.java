@@ -133,7 +133,7 @@ public final class RelayNode implements AutoCloseable {
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
     parts.register(
         WebSocketServer.start(identity, config.forBrowsers(), address, handshakes, gate)::close);
-    parts.register(gate::drain);
+    parts.register(() -> gate.drain().join());
     if (config.metricsPort().isPresent()) {
       InetSocketAddress metrics = Transport.address(config.listen(), config.metricsPort().get());
       parts.register(Monitor.start(metrics, meters, gate::whyNotReady)::close);

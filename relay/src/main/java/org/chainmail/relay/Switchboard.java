@@ -1,11 +1,14 @@
 package org.chainmail.relay;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
+import org.chainmail.protocol.Level;
 import org.chainmail.relay.gateway.Gateway;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.shard.Shards;
@@ -13,17 +16,22 @@ import org.chainmail.relay.shard.Shards;
 /** Hands what the cluster reports to the node's gateway or to its shards. */
 public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> stopNode)
     implements Cluster.Listener {
+  /** What a later gateway passes on must not reach a log, where replicas would refuse it. */
+  private static final Parser<PeerMessage> KNOWN_FIELDS =
+      DiscardUnknownFieldsParser.wrap(PeerMessage.parser());
+
   @Override
   public void onMessage(String node, ByteBuffer bytes) {
     int size = bytes.remaining();
     PeerMessage message;
     try {
-      message = PeerMessage.parseFrom(bytes);
+      message = KNOWN_FIELDS.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("node " + node + " sent a message that does not parse", e);
     }
     int shard = message.getShard();
     switch (message.getKindCase()) {
+      case SIGNED_LEVEL -> gateway.onSignedLevel(message.getSignedLevel());
       case FORWARDED -> shards.onForwarded(node, shard, message.getForwarded());
       case PRESENCE -> shards.onPresence(node, message.getPresence());
       case DISK_SPACE -> shards.onDiskSpace(node, shard, message.getDiskSpace());
@@ -64,6 +72,11 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
   @Override
   public Optional<String> whyCutOff() {
     return gateway.whyNotFollowing();
+  }
+
+  @Override
+  public Level level() {
+    return gateway.level();
   }
 
   @Override

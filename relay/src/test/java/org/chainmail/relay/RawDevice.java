@@ -10,11 +10,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
@@ -30,6 +32,8 @@ final class RawDevice implements FrameHandler {
 
   RawDevice(WebSocketClient client, HostAndPort node, Signer signer) throws Exception {
     connection = client.connect(node, signer, Route.DIRECT, _ -> this).get(60, TimeUnit.SECONDS);
+    Ping.Builder introduction = Ping.newBuilder().setSupportedLevel(Level.NEWEST.number());
+    connection.send(DeviceFrame.newBuilder().setPing(introduction).build());
   }
 
   void append(Append.Builder run) {

@@ -106,6 +106,10 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     }
     Greeting greeting = Greeting.parseFrom(rest.nioBuffer());
     links.onGreeted(from, greeting);
+    if (!links.sharesLevel(from)) {
+      from.close();
+      return;
+    }
     if (links.isOutdated(from) && !from.dialled()) {
       greet(from); // So that it learns why.
     }

@@ -31,6 +31,7 @@ import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.frames.identity.ServerName;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Tls;
 import org.chainmail.wire.transport.Transport;
@@ -77,6 +78,8 @@ public final class Links implements AutoCloseable {
 
     void onMessage(String node, ByteBuffer message);
 
+    Level activeLevel();
+
     /** How long the disk has been busy with a sync, or 0. */
     long syncingNanos(long nowNanos);
 
@@ -109,6 +112,7 @@ public final class Links implements AutoCloseable {
   private final Runnable deliverToSelf = this::deliverToSelf;
   private final Set<String> dialling = new HashSet<>();
   private final Map<String, Long> rivals = new HashMap<>();
+  private final Map<String, Long> refusedRuns = new HashMap<>();
   private List<NodeLink> beating = List.of();
   private boolean beatDue;
   private long workedNanos;
@@ -279,7 +283,26 @@ public final class Links implements AutoCloseable {
   }
 
   Greeting greeting() {
-    return runs.greeting();
+    return runs.greeting().toBuilder()
+        .setSupportedLevel(Level.NEWEST.number())
+        .setActiveLevel(receiver.activeLevel().number())
+        .build();
+  }
+
+  /**
+   * Two nodes could apply a command differently unless both support the level that either is at.
+   */
+  boolean sharesLevel(NodeLink link) {
+    Level active = receiver.activeLevel().max(link.greetedAt());
+    boolean shared = link.supported().isAtLeast(active) && Level.NEWEST.isAtLeast(active);
+    if (!shared && !Objects.equals(refusedRuns.put(link.node(), link.run()), link.run())) {
+      log.error(
+          "No link with {}: the cluster is at feature {}, so {} must be upgraded",
+          link.node(),
+          active,
+          Level.NEWEST.isAtLeast(active) ? "that node" : "this node");
+    }
+    return shared;
   }
 
   void onGreeted(NodeLink link, Greeting greeting) {
@@ -403,6 +426,8 @@ public final class Links implements AutoCloseable {
         drop(link, "it fell silent");
       } else if (!admits(link)) {
         drop(link, "its certificate was revoked");
+      } else if (!sharesLevel(link)) {
+        drop(link, "the feature level has risen");
       } else {
         link.onTick();
       }

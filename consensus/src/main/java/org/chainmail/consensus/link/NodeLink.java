@@ -19,6 +19,7 @@ import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.frames.identity.ServerName;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,7 +85,7 @@ final class NodeLink {
   private boolean brisk;
 
   private boolean peerIsBrisk;
-  private long run;
+  private Greeting greeting = Greeting.getDefaultInstance();
 
   NodeLink(Channel channel, ServerName peer, boolean dialled) {
     this.loop = channel.eventLoop();
@@ -103,11 +104,20 @@ final class NodeLink {
 
   /** The peer's number in {@link Runs}, once it has greeted. Network thread only. */
   long run() {
-    return run;
+    return greeting.getRun();
+  }
+
+  Level supported() {
+    return Level.stated(greeting.getSupportedLevel());
+  }
+
+  /** The level that the peer then knew to be active. */
+  Level greetedAt() {
+    return Level.stated(greeting.getActiveLevel());
   }
 
   void onGreeted(Greeting greeting) {
-    run = greeting.getRun();
+    this.greeting = greeting.toBuilder().clearKnown().build();
   }
 
   /** Whether this end made the connection. */

@@ -62,6 +62,7 @@ public final class Revocations {
   private final List<Revocation> list = new ArrayList<>(0);
   private Hash listHash = Hash.ZERO;
   private Level level = Level.ONE;
+  private Optional<Revocation> signedLevel = Optional.empty();
 
   /** In the order in which they came, which a restore does not change. */
   private final List<Revocation> learned = new ArrayList<>(0);
@@ -115,6 +116,11 @@ public final class Revocations {
   /** The highest that the authority has signed, whose forms may be written. It never goes down. */
   public Level level() {
     return level;
+  }
+
+  /** The authority's word on the level, if that is above the one given. */
+  public Optional<Revocation> signedLevelAbove(Level known) {
+    return known.isBelow(level) ? signedLevel : Optional.empty();
   }
 
   public long size() {
@@ -415,7 +421,10 @@ public final class Revocations {
 
   private void note(Revocation revocation) {
     learned.add(revocation);
-    level = level.max(Level.shownBy(revocation));
+    if (level.isBelow(Level.shownBy(revocation))) {
+      level = Level.shownBy(revocation);
+      signedLevel = Optional.of(revocation);
+    }
     if (revocation.isSupersession()) {
       supersededBelow.merge(revocation.subject(), revocation.serial(), Math::max);
     }

@@ -3,11 +3,15 @@ package org.chainmail.device.link;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
@@ -20,12 +24,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   /** The number of every ping, which no other request has. */
   static final int PING = 1;
 
-  private static final byte[] PING_FRAME =
-      DeviceFrame.newBuilder()
-          .setRequest(PING)
-          .setPing(Ping.getDefaultInstance())
-          .build()
-          .toByteArray();
+  private static final byte[] PING_FRAME = pingFrame(Ping.newBuilder());
   private static final long RECHECK_MILLIS = 500;
   private static final long GIVE_UP_MILLIS = 10_000;
 
@@ -48,6 +47,11 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
     /** Whether somebody is waiting for the relay. */
     boolean isWaiting();
+
+    Level supportedLevel();
+
+    /** The authority's word on the level, if that is above the one given. */
+    Optional<Revocation> signedLevelAbove(Level known);
   }
 
   private final Steps steps;
@@ -59,6 +63,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   /** Only brings about a step, since every step ends with {@link #watch}. */
   private final Task timer;
 
+  private Level nodesLevel = Level.ONE;
   private boolean suspecting;
 
   /** A node that is slow or has lied still speaks, and that must not end the search for another. */
@@ -108,10 +113,19 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   /** Leaves after the step has committed. Dropped while offline. */
   public void send(DeviceFrame.Builder frame) {
     if (isOnline()) {
+      events.signedLevelAbove(nodesLevel).ifPresent(signed -> attach(signed, frame));
       byte[] bytes = frame.build().toByteArray();
       liveness.onWritten(bytes.length);
       connector.send(bytes);
     }
+  }
+
+  /**
+   * A node that is cut off or was restored must shut old devices out before it takes a new form.
+   */
+  private void attach(Revocation signedLevel, DeviceFrame.Builder frame) {
+    frame.setSignedLevel(Protos.bytes(signedLevel.encode()));
+    nodesLevel = Level.shownBy(signedLevel);
   }
 
   public void tryAnotherNode() {
@@ -145,7 +159,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     if (now < deadline) {
       timer.at(deadline);
     } else if (!liveness.isPingUnanswered()) {
-      ping(now);
+      ping(PING_FRAME, now);
     } else if (!suspecting && liveness.excuse(now - deadline)) {
       timer.at(liveness.deadlineMillis(now));
     } else if (now < deadline + GIVE_UP_MILLIS) {
@@ -157,8 +171,12 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     }
   }
 
-  private void ping(long now) {
-    connector.send(PING_FRAME);
+  private static byte[] pingFrame(Ping.Builder ping) {
+    return DeviceFrame.newBuilder().setRequest(PING).setPing(ping).build().toByteArray();
+  }
+
+  private void ping(byte[] frame, long now) {
+    connector.send(frame);
     liveness.onPing(now);
     timer.at(liveness.deadlineMillis(now));
   }
@@ -183,6 +201,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     if (!frame.hasWelcome()) {
       throw new MalformedException("the first frame is not a welcome");
     }
+    nodesLevel = Level.stated(frame.getWelcome().getLevel());
     nodes.learn(frame.getWelcome());
   }
 
@@ -196,7 +215,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     leaving = false;
     seamless = now < seamlessUntilMillis;
     liveness.onConnected(handshakeMillis, now);
-    ping(now);
+    Ping.Builder introduction =
+        Ping.newBuilder().setSupportedLevel(events.supportedLevel().number());
+    ping(pingFrame(introduction), now);
     events.onConnected();
   }
 

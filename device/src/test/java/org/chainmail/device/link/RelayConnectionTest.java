@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.MoveOn;
@@ -91,5 +94,15 @@ class RelayConnectionTest implements RelayConnection.Events {
   @Override
   public boolean isWaiting() {
     return false;
+  }
+
+  @Override
+  public Level supportedLevel() {
+    return Level.NEWEST;
+  }
+
+  @Override
+  public Optional<Revocation> signedLevelAbove(Level known) {
+    return Optional.empty();
   }
 }

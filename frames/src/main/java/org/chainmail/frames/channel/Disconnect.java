@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import org.chainmail.protocol.Level;
 
 /** Why a connection ended, or never began. A peer's reason is only that peer's word. */
 public final class Disconnect extends IOException {
@@ -35,7 +36,9 @@ public final class Disconnect extends IOException {
     /** The network or the peer's process failed. */
     LOST(4007),
     /** A sign-in at a shared PC has run out. */
-    EXPIRED(4008);
+    EXPIRED(4008),
+    /** The program does not support the hospital's feature level. */
+    OUTDATED(4009);
 
     private final int code;
 
@@ -57,6 +60,15 @@ public final class Disconnect extends IOException {
   public Disconnect(Reason reason, String detail) {
     super(detail);
     this.reason = reason;
+  }
+
+  /** Release 0.4.0 knows no such reason, and shows its user these words. */
+  public static Disconnect outdated(Level active) {
+    return new Disconnect(
+        Reason.OUTDATED,
+        "UPDATE CHAINMAIL on this device: the hospital now needs feature "
+            + active
+            + ". Your messages are kept");
   }
 
   public Reason reason() {

@@ -19,6 +19,7 @@ import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 import org.jspecify.annotations.Nullable;
 
 /** One run: a shift under mishaps and lies, then healing, then the judgement. */
@@ -63,6 +64,8 @@ final class Simulation {
   enum Theme {
     /** One to three. */
     RESTORES,
+    /** The run starts at the first feature level. */
+    UPGRADE,
     THEFT,
     DISHONEST_RACER,
     /** A new device joins at a checkpoint. */
@@ -91,7 +94,10 @@ final class Simulation {
     this.seed = seed;
     world = new World(seed, trace);
     dice = world.dice().split();
-    site = SimulatedServers.start(world);
+    if (seed % 4 == 3) {
+      themes.add(Theme.UPGRADE);
+    }
+    site = SimulatedServers.start(world, themes.contains(Theme.UPGRADE) ? Level.ONE : Level.NEWEST);
     // A ward of over 32 changes its keys in another way.
     staff = new SimulatedStaff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
     secrecy = new Secrecy(site, staff);
@@ -161,6 +167,9 @@ final class Simulation {
       racer.begin();
     }
     mishaps.begin();
+    if (themes.contains(Theme.UPGRADE)) {
+      Upgrade.begin(site, world.dice().split());
+    }
     if (relay == Relay.LYING) {
       liar.begin();
     }

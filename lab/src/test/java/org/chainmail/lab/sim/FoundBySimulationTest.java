@@ -72,7 +72,15 @@ class FoundBySimulationTest extends SimulatedWard {
     send(doctor, "give dose");
     send(doctor, "stop dose");
     String liar = pushers.getLast();
-    nurse.setLie(ServerRole.RELAY, List::of);
+    // A true copy that came in the same step as the first entry would replace the altered one
+    // unread.
+    nurse.setLie(
+        ServerRole.RELAY,
+        frame ->
+            Lie.parse(frame).getDelivery().getIndex() == 2
+                    && nurse.view(ward).orElseThrow().head().index() < 1
+                ? List.of()
+                : List.of(frame));
     site.relay().nodes().stream()
         .filter(it -> liar.equals(it.name()))
         .forEach(it -> it.machine().kill());

@@ -3,6 +3,7 @@ package org.chainmail.relay.gateway;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -10,6 +11,7 @@ import io.netty.util.concurrent.Ticker;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -19,6 +21,9 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
@@ -27,7 +32,9 @@ import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.shard.Scheduler;
+import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.directory.DirectoryCopy;
+import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayAddress;
 import org.chainmail.wire.relay.RelayFrame;
@@ -44,6 +51,7 @@ public final class Gateway implements Gate {
   private static final int CONNECTIONS_PER_DEVICE = 32;
 
   private final Cluster cluster;
+  private final Trust trust;
   private final Ticker clock;
   private final DirectoryCopy mirror;
   private final int maxConnections;
@@ -75,6 +83,7 @@ public final class Gateway implements Gate {
       long mostUnsentBytes,
       MeterRegistry meters) {
     this.cluster = cluster;
+    this.trust = trust;
     this.mirror = mirror;
     this.maxConnections = maxConnections;
     clock = threads.next().ticker();
@@ -90,6 +99,7 @@ public final class Gateway implements Gate {
 
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
+    mirror.directory().activeLevel().beforeRise(this::beforeRise);
     mirror.onCertified(this::tellOfNewDevice);
     mirror.directory().decrees().onNews(this::tell);
     var _ =
@@ -124,15 +134,57 @@ public final class Gateway implements Gate {
     Allowance allowance = allowances.get(peer.id());
     Session session =
         loop.sessions()
-            .add(
-                id ->
-                    new Session(
-                        id, connection, peer, loop, allowance, requests::handle, sessions::remove));
+            .add(id -> new Session(id, connection, peer, loop, allowance, new SessionEvents()));
     sessions.add(session);
     admitted.increment();
     mirror.noteUse(peer);
     connection.write(welcome());
     return session;
+  }
+
+  private final class SessionEvents implements Session.Events {
+    @Override
+    public ActiveLevel activeLevel() {
+      return mirror.directory().activeLevel();
+    }
+
+    @Override
+    public void onIntroduced(Session session, Level supported) {
+      mirror.noteSupport(session.peer(), supported);
+    }
+
+    @Override
+    public void onRequest(Session session, DeviceFrame frame) {
+      if (!frame.getSignedLevel().isEmpty()) {
+        onSignedLevel(frame.getSignedLevel());
+      }
+      requests.handle(session, frame);
+    }
+
+    @Override
+    public void onClose(Session session) {
+      sessions.remove(session);
+    }
+  }
+
+  public Level level() {
+    return mirror.directory().level();
+  }
+
+  /** A device or another node may hear of a new level before this node's directory does. */
+  public void onSignedLevel(ByteString encoded) {
+    Revocation signed = Revocation.decode(encoded.toByteArray());
+    if (level().isBelow(Level.shownBy(signed))) {
+      if (!signed.isAuthentic(trust)) {
+        throw new MalformedException("the authority did not sign that feature level");
+      }
+      mirror.directory().activeLevel().learn(signed);
+    }
+  }
+
+  private void beforeRise(Revocation signed) {
+    sessions.announceLevel(signed);
+    loops.forEachSession(session -> session.closeIfBelow(Level.shownBy(signed)));
   }
 
   private boolean isShutOut(Certificate peer) {
@@ -173,13 +225,20 @@ public final class Gateway implements Gate {
     if (!serving) {
       return Optional.of("the node reaches no shard's leader");
     }
-    return mirror.whyNotReady();
+    return mirror.directory().activeLevel().whyUnsupported().or(mirror::whyNotReady);
   }
 
-  /** Sends the devices to other nodes, and admits no more. */
-  public void drain() {
+  /** Admits no more devices. Completes once they have moved to other nodes, or been cut off. */
+  public CompletableFuture<Void> drain() {
     draining = true;
-    dismissDevices();
+    boolean hasPeer =
+        cluster.members().stream()
+            .anyMatch(it -> it.takesDevices() && !it.node().equals(cluster.self()));
+    CompletableFuture<Void> moved =
+        hasPeer
+            ? shedding.empty(sessions::count, threads.next())
+            : CompletableFuture.completedFuture(null);
+    return moved.thenRun(this::dismissDevices);
   }
 
   private void onTick() {
@@ -319,7 +378,7 @@ public final class Gateway implements Gate {
               .setHost(member.host())
               .setPort(member.devicePort()));
     }
-    welcome.addAllClosedShards(closedShards);
+    welcome.addAllClosedShards(closedShards).setLevel(level().number());
     mirror.authority().forEach(address -> welcome.addAuthority(address.toString()));
     return RelayFrame.newBuilder().setWelcome(welcome).build();
   }

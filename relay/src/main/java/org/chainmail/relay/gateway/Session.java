@@ -12,11 +12,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
+import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Resync;
 import org.chainmail.wire.relay.Retry;
@@ -39,12 +42,22 @@ final class Session implements FrameHandler {
   private static final long NEVER = Long.MIN_VALUE;
   private static final long JUST_NOW_NANOS = 1_000_000_000;
 
+  /** The rest of the gateway. */
+  interface Events {
+    ActiveLevel activeLevel();
+
+    void onIntroduced(Session session, Level supported);
+
+    void onRequest(Session session, DeviceFrame frame);
+
+    void onClose(Session session);
+  }
+
   private final long id;
   private final Connection connection;
   private final Certificate peer;
   private final GatewayLoop loop;
-  private final BiConsumer<Session, DeviceFrame> requests;
-  private final Consumer<Session> onClose;
+  private final Events events;
   private final Allowance allowance;
   private final OpenOffers offers = new OpenOffers();
   private long[] askedAtNanos = {};
@@ -55,6 +68,10 @@ final class Session implements FrameHandler {
 
   private long appendedNanos = NEVER;
   private long saidReceivingNanos = NEVER;
+
+  /** Null until the first frame has come. */
+  private @Nullable Level supported;
+
   private int gatheredBytes;
   private boolean skipped;
   private boolean throttled;
@@ -67,15 +84,13 @@ final class Session implements FrameHandler {
       Certificate peer,
       GatewayLoop loop,
       Allowance allowance,
-      BiConsumer<Session, DeviceFrame> requests,
-      Consumer<Session> onClose) {
+      Events events) {
     this.id = id;
     this.connection = connection;
     this.peer = peer;
     this.loop = loop;
     this.allowance = allowance;
-    this.requests = requests;
-    this.onClose = onClose;
+    this.events = events;
     connection.channel().config().setWriteBufferWaterMark(BUFFER);
 
     charge(0, 0); // Connecting again forgives no debt.
@@ -99,7 +114,37 @@ final class Session implements FrameHandler {
     DeviceFrame frame = KNOWN_FIELDS.parseFrom(bytes.nioBuffer());
     charge(Allowance.tokensFor(frame), size);
     reading = true;
-    requests.accept(this, frame);
+    if (supported == null) {
+      introduce(frame);
+    }
+    if (!closeIfBelow(events.activeLevel().get())) {
+      events.onRequest(this, frame);
+    }
+  }
+
+  /** The devices of every release begin with a ping. Anything else is a tool of this one. */
+  private void introduce(DeviceFrame first) {
+    supported =
+        first.hasPing() && peer.role() == Role.DEVICE
+            ? Level.stated(first.getPing().getSupportedLevel())
+            : Level.NEWEST;
+    events.onIntroduced(this, supported);
+    flush(); // What was held back.
+    onWritabilityChanged();
+  }
+
+  /** A device that could misread what is written at a level must be sent none of it. */
+  boolean closeIfBelow(Level active) {
+    boolean outdated = supported != null && supported.isBelow(active);
+    if (outdated && isOpen()) {
+      byte[] signed = events.activeLevel().signed().orElseThrow().encode();
+      connection.write(
+          RelayFrame.newBuilder()
+              .setDirectory(Directory.newBuilder().addRevocations(Protos.bytes(signed)))
+              .build());
+      close(Disconnect.outdated(active));
+    }
+    return outdated;
   }
 
   /** The answers to what came in one packet leave in one. */
@@ -147,7 +192,7 @@ final class Session implements FrameHandler {
 
   /** Queues a frame from another node. Gives true for the first one since the last flush. */
   boolean write(ByteString frame, boolean push) {
-    if (!connection.isWritable()) {
+    if (!connection.isWritable() || gatheredBytes > MOST_GATHERED_BYTES) {
       skipped = true;
       return false;
     }
@@ -169,6 +214,10 @@ final class Session implements FrameHandler {
   }
 
   void flush() {
+    Level active = events.activeLevel().get();
+    if (supported == null ? Level.ONE.isBelow(active) : closeIfBelow(active)) {
+      return;
+    }
     List<ByteString> frames = gathered;
     gathered = List.of();
     gatheredBytes = 0;
@@ -267,6 +316,6 @@ final class Session implements FrameHandler {
   @Override
   public void onClose(Disconnect why) {
     loop.sessions().remove(id);
-    onClose.accept(this);
+    events.onClose(this);
   }
 }

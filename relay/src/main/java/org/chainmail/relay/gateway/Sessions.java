@@ -4,9 +4,12 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.consensus.Cluster;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.PeerMessage;
@@ -17,6 +20,8 @@ final class Sessions {
   private final Cluster cluster;
   private final ListMultimap<UserId, Session> byUser = ArrayListMultimap.create();
   private final Set<String> linked = ConcurrentHashMap.newKeySet();
+
+  private Optional<byte[]> levelNews = Optional.empty();
 
   Sessions(Cluster cluster) {
     this.cluster = cluster;
@@ -44,8 +49,22 @@ final class Sessions {
     }
   }
 
+  /**
+   * Every node hears of a level before anything that is written at it, which uses the same link.
+   */
+  synchronized void announceLevel(Revocation signed) {
+    byte[] message =
+        PeerMessage.newBuilder()
+            .setSignedLevel(Protos.bytes(signed.encode()))
+            .build()
+            .toByteArray();
+    levelNews = Optional.of(message);
+    linked.forEach(node -> cluster.send(node, message));
+  }
+
   synchronized void onLinkUp(String node) {
     linked.add(node);
+    levelNews.ifPresent(message -> cluster.send(node, message));
     Presence.Builder everyone = Presence.newBuilder();
     byUser.values().forEach(session -> everyone.addArrived(connection(session)));
     announce(Set.of(node), everyone);

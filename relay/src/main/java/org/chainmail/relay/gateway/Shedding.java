@@ -1,7 +1,12 @@
 package org.chainmail.relay.gateway;
 
+import io.netty.channel.EventLoop;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.channel.Disconnect;
@@ -13,10 +18,22 @@ import org.chainmail.wire.relay.RelayFrame;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends a slow gateway's devices to the other gateways, a few at a time. Thread-safe. */
+/**
+ * Sends a slow or stopping gateway's devices to the other gateways, a few at a time. Thread-safe.
+ */
 final class Shedding {
   private static final Logger LOG = LoggerFactory.getLogger(Shedding.class);
   private static final long SPREAD_NANOS = 2_000_000_000;
+
+  /** The handshakes then take about one core of the other nodes. */
+  private static final long NANOS_A_DEVICE = 1_000_000;
+
+  private static final long LONGEST_SPREAD_NANOS = 15_000_000_000L;
+
+  /** If none has left for this long, the rest have nowhere to go, or are asleep. */
+  private static final long PATIENCE_NANOS = 1_500_000_000;
+
+  private static final long CHECK_NANOS = 20_000_000;
   private static final RelayFrame MOVE_ON =
       RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()).build();
 
@@ -39,10 +56,40 @@ final class Shedding {
     turnedAway.clear();
     if (slow) {
       LOG.warn("This node is much slower than the others, so it sends its devices to them");
-      loops.forEachSession(this::sendOnSoon);
+      // The node may recover meanwhile, perhaps because the others have left.
+      loops.forEachSession(session -> sendOnWithin(SPREAD_NANOS, session, () -> slow));
     } else {
       LOG.info("This node takes devices again");
     }
+  }
+
+  /** Completes when all have left that will. */
+  CompletableFuture<Void> empty(IntSupplier connected, EventLoop timer) {
+    long spreadNanos = Math.clamp(connected.getAsInt() * NANOS_A_DEVICE, 1, LONGEST_SPREAD_NANOS);
+    loops.forEachSession(session -> sendOnWithin(spreadNanos, session, () -> true));
+    CompletableFuture<Void> emptied = new CompletableFuture<>();
+    Runnable check =
+        new Runnable() {
+          private int fewest = Integer.MAX_VALUE;
+          private long giveUpNanos = timer.ticker().nanoTime() + spreadNanos;
+
+          @Override
+          public void run() {
+            int left = connected.getAsInt();
+            long nowNanos = timer.ticker().nanoTime();
+            if (left < fewest) {
+              fewest = left;
+              giveUpNanos = nowNanos + Math.max(giveUpNanos - nowNanos, PATIENCE_NANOS);
+            }
+            if (left == 0 || nowNanos - giveUpNanos >= 0) {
+              emptied.complete(null);
+            } else {
+              var _ = timer.schedule(this, CHECK_NANOS, TimeUnit.NANOSECONDS);
+            }
+          }
+        };
+    timer.execute(check);
+    return emptied;
   }
 
   /** A device that asks again has found no room elsewhere, and slow service is better than none. */
@@ -54,16 +101,15 @@ final class Shedding {
   }
 
   /** The device keeps this connection until it has another, so it misses nothing meanwhile. */
-  private void sendOnSoon(Session session) {
+  private void sendOnWithin(long spreadNanos, Session session, BooleanSupplier isStillDue) {
     if (session.peer().role() == Role.DEVICE) {
-      session.loop().after(random.get().nextLong(SPREAD_NANOS), () -> sendOn(session));
-    }
-  }
-
-  /** The node may have recovered, perhaps because the others have left. */
-  private void sendOn(Session session) {
-    if (slow) {
-      session.send(MOVE_ON);
+      Runnable sendOn =
+          () -> {
+            if (isStillDue.getAsBoolean()) {
+              session.send(MOVE_ON);
+            }
+          };
+      session.loop().after(random.get().nextLong(spreadNanos), sendOn);
     }
   }
 }

@@ -102,7 +102,9 @@ public final class Transaction {
   }
 
   private void perform(ParsedCommand parsed) {
+    KnownFields.require(parsed.command());
     for (Operation operation : parsed.command().getOperationsList()) {
+      KnownFields.require(operation, store.level());
       List<JudgedRun> judged = parsed.judged().getOrDefault(operation, List.of());
       switch (operation.getKindCase()) {
         case PACKED_RUNS -> copyAll(operation.getPackedRuns().asReadOnlyByteBuffer(), judged);

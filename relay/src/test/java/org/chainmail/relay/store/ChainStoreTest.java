@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
@@ -198,6 +200,31 @@ class ChainStoreTest {
     try (Stream<Path> files = Files.list(folder.resolve("db"))) {
       return files.toList();
     }
+  }
+
+  @Test
+  void theLevelOnlyRisesAndOutlastsARestart() throws IOException {
+    assertThat(store.level()).isEqualTo(Level.ONE);
+    apply(op().setLevel(2), op().setLevel(1));
+    reopen();
+    assertThat(store.level()).isEqualTo(Level.TWO);
+    assertThatThrownBy(() -> apply(op().setLevel(Level.NEWEST.number() + 1)))
+        .hasMessageContaining("a later release");
+  }
+
+  @Test
+  void anUnknownFieldIsNeverSkipped() throws IOException {
+    found(List.of("alice"));
+    store.sync();
+    UnknownFieldSet unknown = UnknownFieldSet.newBuilder().mergeVarintField(999, 1).build();
+    var run = staff.run(state().head(), staff.message("alice", state(), "give"));
+    assertThatThrownBy(() -> apply(op().setAppend(run).setUnknownFields(unknown)))
+        .hasMessageContaining("[999] of Operation");
+    reopen();
+    assertThatThrownBy(() -> apply(op().setLevel(2), op().setAppend(run.setUnknownFields(unknown))))
+        .hasMessageContaining("[999] of Append");
+    reopen();
+    assertThat(state().head().index()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Level;
 
 /** A server's copy of the authority's directory, which something keeps up to date. */
 public interface DirectoryCopy {
@@ -18,6 +19,9 @@ public interface DirectoryCopy {
 
   /** The authority is told, so that a device in use can be told from one that is not. */
   void noteUse(Certificate device);
+
+  /** The authority is told, so that it can say whom a higher level would shut out. */
+  default void noteSupport(Certificate device, Level highest) {}
 
   /** Present while the copy is not being kept up to date. */
   default Optional<String> whyNotFollowing() {

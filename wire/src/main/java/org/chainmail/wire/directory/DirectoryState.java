@@ -55,10 +55,14 @@ public final class DirectoryState {
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
   private final AtomicLong deviceCount = new AtomicLong();
-  private volatile Level level = Level.ONE;
+  private final ActiveLevel level = new ActiveLevel();
 
   /** The hospital's active level: the highest that the authority has signed. It never goes down. */
   public Level level() {
+    return level.get();
+  }
+
+  public ActiveLevel activeLevel() {
     return level;
   }
 
@@ -311,7 +315,7 @@ public final class DirectoryState {
 
   /** Takes over another branch of the directory. Whatever was revoked here stays so. */
   synchronized void become(DirectoryState other) {
-    level = level.max(other.level);
+    other.level.signed().ifPresent(level::learn);
     retiredIds = other.retiredIds;
     revoked.putAll(other.revoked);
     handedBack.addAll(other.handedBack);
@@ -380,7 +384,7 @@ public final class DirectoryState {
 
   private synchronized void revoke(Revocation revocation) {
     revocations.add(revocation.encode());
-    level = level.max(Level.shownBy(revocation));
+    level.learn(revocation);
     if (revocation.isDeparture()) {
       departures.merge(revocation.subject(), revocation.serial(), Math::max);
     } else if (revocation.isSupersession()) {

@@ -4,7 +4,10 @@ import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -42,6 +45,7 @@ public final class SimulatedNode implements Program {
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
   private @Nullable ClusterMember cluster;
+  private Supplier<CompletableFuture<Void>> drain = CompletableFuture::new;
   private int fullQueues;
   private int fullDisks;
   private int slowVerdicts;
@@ -87,6 +91,7 @@ public final class SimulatedNode implements Program {
             MOST_CONNECTIONS,
             MOST_UNSENT_BYTES,
             meters);
+    drain = gateway::drain;
     cluster.start(shards, new Switchboard(gateway, shards, cluster::fail));
     SimulatedThread telling = process.newThread();
     LastHeadsTeller teller =
@@ -105,6 +110,32 @@ public final class SimulatedNode implements Program {
           heads.onRevocation();
         });
     relay.network().listen(process, _ -> loops.next(), gateway);
+  }
+
+  /** As an operator would: its devices and shards move first. A mishap may forestall the rest. */
+  public void restartInOrder() {
+    ClusterMember stopping = running();
+    if (stopping == null) {
+      return;
+    }
+    Runnable restart =
+        () -> {
+          if (stopping.isRunning()) {
+            machine.kill();
+            start();
+          }
+        };
+    Runnable afterDrain =
+        () -> {
+          handOver();
+          machine.world().after(Duration.ofMillis(100), restart);
+        };
+    stopping
+        .thread()
+        .execute(
+            () -> {
+              var _ = drain.get().thenRun(afterDrain);
+            });
   }
 
   /** Gives away the shards that it leads. */

@@ -275,7 +275,7 @@ def read_rows(text: str) -> tuple[list[Row], bool]:
         if DITTO.fullmatch(title) and not NO_WARD.fullmatch(title):
             raise csv.Error(f"{line} has {title!r} for a ward. Write its name out")
         if admin not in YES | NO:
-            raise csv.Error(f"{line} has {admin!r} under admin, which is neither yes nor no")
+            print(f"{line} makes no admin, since {admin!r} is neither yes nor no", file=sys.stderr)
         rows.append(Row(line, title, as_login(row["login"]), admin in YES))
     return rows, headings.index(ward) < headings.index("login")
 

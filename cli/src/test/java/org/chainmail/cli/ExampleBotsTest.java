@@ -230,7 +230,6 @@ class ExampleBotsTest {
         "ward,login/Ward 7,ada/Ward 7,ben/Ward 8,cleo/,dan | line 5",
         "login,ward/ada,Ward 7/ben,/cleo,Ward 8/dan, | line 3",
         "login,ward/ada,Ward 7/ben,ditto | line 3",
-        "login,ward,admin/ada,Ward 7,deputy | deputy",
         "login,ward,Second ward/ada,Ward 7,Ward 8 | second ward",
         "login,ward,ward/ada,Ward 7,Ward 8 | 'ward'"
       })
@@ -241,10 +240,10 @@ class ExampleBotsTest {
 
   @Test
   void seatingTakesAShortListInWhichSomeoneHasNoWardAndSaysSo() throws IOException {
-    seat("login,ward\nada,Ward 7\nporter,\n", UTF_8);
+    seat("login,ward,admin\nada,Ward 7,deputy\nporter,,\n", UTF_8);
 
     assertThat(seated()).isEqualTo("[\"ada\"]");
-    assertThat(bot.exitsWith(0).err()).contains("line 3", "porter");
+    assertThat(bot.exitsWith(0).err()).contains("line 3", "porter", "deputy");
   }
 
   @Test

@@ -188,7 +188,7 @@ interface Detail {
   outgoing: Outgoing[];
   /** What someone about to write should know. */
   cautions: string[];
-  waitingFor: ("RELAY" | "BACKLOG" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "WITNESS" | "RECORD" | "DECREE" | "REVOCATION_LIST" | "DISK_SPACE" | "OPERATOR" | "SUCCESSOR")[];
+  waitingFor: ("RELAY" | "BACKLOG" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "WITNESS" | "SECOND_WITNESS" | "RECORD" | "DECREE" | "REVOCATION_LIST" | "DISK_SPACE" | "OPERATOR" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
   /** The on-call role that it is with. */

@@ -3,9 +3,14 @@ package org.chainmail.authority;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.directory.ListedWitness;
 
 /**
  * Where the authority listens, and the addresses that it hands out.
@@ -18,14 +23,15 @@ public record AuthorityConfig(
     int port,
     List<HostAndPort> advertise,
     List<HostAndPort> relays,
-    List<HostAndPort> witnesses,
+    List<ListedWitness> witnesses,
     BrowserConfig browsers) {
   /** Keeps an invitation within the frame that a guest may send. */
   private static final int ADVERTISED_CHARS = 600;
 
   /** On this machine only, on a free port. */
   public static AuthorityConfig local(List<HostAndPort> relays, List<HostAndPort> witnesses) {
-    return new AuthorityConfig("127.0.0.1", 0, List.of(), relays, witnesses, BrowserConfig.DEFAULT);
+    return new AuthorityConfig(
+        "127.0.0.1", 0, List.of(), relays, ListedWitness.unnamed(witnesses), BrowserConfig.DEFAULT);
   }
 
   /** Reads {@code authority.toml}. */
@@ -63,7 +69,27 @@ public record AuthorityConfig(
         settings.port("port"),
         advertise,
         relays,
-        settings.addresses("witnesses"),
+        witnesses(settings),
         BrowserConfig.of(settings));
+  }
+
+  private static List<ListedWitness> witnesses(Settings settings) throws Settings.Mistake {
+    List<ListedWitness> named = new ArrayList<>();
+    for (Settings each : settings.tables("witnesses")) {
+      each.allowOnly("name", "address", "zone");
+      ListedWitness next =
+          new ListedWitness(each.string("name"), each.address("address"), each.string("zone", ""));
+      if (MalformedException.orEmpty(() -> Optional.of(new UserId(next.name()))).isEmpty()) {
+        throw each.mistake("name", "must be the name that the witness was certified under");
+      }
+      if (named.stream()
+          .anyMatch(it -> it.name().equals(next.name()) || it.address().equals(next.address()))) {
+        throw settings.mistake("witnesses", "repeats the name or the address of " + next.name());
+      }
+      named.add(next);
+    }
+    return named.isEmpty()
+        ? ListedWitness.unnamed(settings.addresses("witnesses"))
+        : List.copyOf(named);
   }
 }

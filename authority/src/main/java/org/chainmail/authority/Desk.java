@@ -256,6 +256,7 @@ final class Desk {
                 authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
     return copies.feed(follow, connection, mirror).toBuilder()
         .addAllWitnesses(devices.directions().getWitnessesList())
+        .addAllNamedWitnesses(devices.namedWitnesses())
         .build();
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.authority;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -20,10 +21,12 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.KeepHeads;
+import org.chainmail.wire.authority.NamedWitness;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.SignedIn;
 import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.relay.Lookup;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +145,14 @@ final class DeviceDesk implements AutoCloseable {
   Enrolled.Builder directions() {
     return Enrolled.newBuilder()
         .addAllRelays(texts(config.relays()))
-        .addAllWitnesses(texts(config.witnesses()));
+        .addAllWitnesses(texts(Lists.transform(config.witnesses(), ListedWitness::address)));
+  }
+
+  List<NamedWitness> namedWitnesses() {
+    return config.witnesses().stream()
+        .filter(ListedWitness::isNamed)
+        .map(ListedWitness::toFrame)
+        .toList();
   }
 
   SiteSettings site() {

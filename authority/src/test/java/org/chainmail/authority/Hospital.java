@@ -29,6 +29,7 @@ import org.chainmail.wire.directory.AuthorityCall;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.Enrolment;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -99,7 +100,12 @@ final class Hospital implements AutoCloseable {
         AuthorityServer.start(
             authority,
             new AuthorityConfig(
-                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), browsers),
+                "127.0.0.1",
+                port,
+                List.of(),
+                List.of(RELAY),
+                ListedWitness.unnamed(List.of(WITNESS)),
+                browsers),
             patience);
     operator = AuthorityClient.connect(operatorIdentity, List.of(server.address()));
   }

@@ -27,7 +27,7 @@ final class Configs {
     return common
         + switch (place.kind()) {
           case AUTHORITY -> authority(place, layout);
-          case WITNESS -> certified(layout) + witness(place, layout.all(Server.Kind.WITNESS));
+          case WITNESS -> certified(layout) + "port = %d\n".formatted(place.port());
           case NODE -> certified(layout) + node(place) + layout.nodeSettings() + "\n";
         };
   }
@@ -74,7 +74,7 @@ final class Configs {
                 layout.all(Server.Kind.NODE).stream()
                     .filter(node -> Groups.takesDevices(node.spec()))
                     .toList()),
-            addresses(layout.all(Server.Kind.WITNESS)),
+            witnesses(layout.all(Server.Kind.WITNESS)),
             browsers(place));
   }
 
@@ -100,12 +100,12 @@ final class Configs {
         .formatted(place.port(), place.peerPort());
   }
 
-  private static String witness(Layout.Place place, List<Layout.Place> all) {
-    return """
-    port = %d
-    witnesses = %s
-    partition = %d
-    """
-        .formatted(place.port(), addresses(all), all.indexOf(place));
+  private static String witnesses(List<Layout.Place> all) {
+    return all.stream()
+        .map(
+            it ->
+                "  { name = \"%s\", address = \"%s\", zone = \"%s\" },\n"
+                    .formatted(it.name(), it.address(), it.zone()))
+        .collect(joining("", "[\n", "]"));
   }
 }

@@ -75,7 +75,8 @@ record Layout(int version, int shards, int replicas, String nodeSettings, List<P
     for (int i = 0; i < plan.witnesses(); i++) {
       port += Place.PORTS;
       String host = hosts.get((plan.nodes() + i) % hosts.size());
-      places.add(new Place(Server.Kind.WITNESS, "w" + (i + 1), host, port, ""));
+      places.add(
+          new Place(Server.Kind.WITNESS, "w" + (i + 1), host, port, "z" + (i % plan.zones() + 1)));
     }
     for (int i = 0; i < plan.nodes(); i++) {
       port += Place.PORTS;

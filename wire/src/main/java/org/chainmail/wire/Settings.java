@@ -185,6 +185,21 @@ public final class Settings {
     return new Settings(file, has(key) ? value(key, TomlTable.class, "a [table]") : Toml.parse(""));
   }
 
+  /** Empty unless the setting is a list that holds a table. Then it must hold nothing else. */
+  public List<Settings> tables(String key) throws Mistake {
+    List<Object> items =
+        table.get(List.of(key)) instanceof TomlArray array ? array.toList() : List.of();
+    List<Settings> tables =
+        items.stream()
+            .filter(TomlTable.class::isInstance)
+            .map(item -> new Settings(file, (TomlTable) item))
+            .toList();
+    if (!tables.isEmpty() && tables.size() < items.size()) {
+      throw mistake(key, "must have every item in { braces }, or none");
+    }
+    return tables;
+  }
+
   /** For a caller's own checks. */
   public Mistake mistake(String key, String problem) {
     TomlPosition position = table.inputPositionOf(List.of(key));

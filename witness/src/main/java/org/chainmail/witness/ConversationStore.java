@@ -56,11 +56,11 @@ final class ConversationStore implements AutoCloseable {
           .weigher((ConversationId _, HeldConversation held) -> held.weight())
           .executor(Runnable::run)
           .build();
-  private final Certificates certificates;
-  private boolean mustSync;
+  private final StoredCertificates certificates;
 
   ConversationStore(Database database, Folder folder, RandomGenerator random) {
     files = new WitnessFiles(database, folder, random);
+    ConversationIndex.mend(database, new byte[] {FOLLOWER}, ConversationStore::followedBy);
     facts = files.facts();
     certificates = new StoredCertificates(facts);
   }
@@ -74,13 +74,12 @@ final class ConversationStore implements AutoCloseable {
     return facts;
   }
 
-  /** The next {@link #cut} will outlast a loss of power. */
-  void syncNext() {
-    mustSync = true;
+  StoredCertificates certificates() {
+    return certificates;
   }
 
-  Certificates certificates() {
-    return certificates;
+  ConversationIndex index() {
+    return new ConversationIndex(facts);
   }
 
   /** Waits for the memory of several conversations at once. Their ids need not be valid. */
@@ -111,12 +110,21 @@ final class ConversationStore implements AutoCloseable {
     } else {
       large.invalidate(conversation);
     }
-    mustSync |= held.isForked();
   }
 
   /** Since a {@linkplain Bookmarks#timeOf bookmark's time}. */
   boolean hasChangedSince(long time, ConversationId conversation) {
     return files.wasPutSince(time, keyOf(conversation));
+  }
+
+  /** Its roster, removals, rulings or datings. */
+  boolean haveFactsChangedSince(long time, ConversationId conversation) {
+    return files.wasPutSince(time, keyOfFacts(conversation));
+  }
+
+  void noteNewFact(ConversationId conversation) {
+    files.put(keyOfFacts(conversation), out -> out);
+    index().add(conversation);
   }
 
   boolean wasRemovedSince(long time, ConversationId conversation, UserId user) {
@@ -125,6 +133,9 @@ final class ConversationStore implements AutoCloseable {
 
   void putRosterProof(ConversationId conversation, long index, RosterProof proof) {
     putFact(proofKey(conversation, index), proof.toByteArray());
+    if (index > 0) { // Most have only a founding, and should not each take a second record.
+      noteNewFact(conversation);
+    }
   }
 
   Optional<RosterProof> rosterProof(ConversationId conversation, long index) {
@@ -134,19 +145,29 @@ final class ConversationStore implements AutoCloseable {
 
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
   void putRemoval(ConversationId conversation, RosterProof proof, boolean allowed) {
-    Hash digest = Hash.digest(proof.getEntry().getEntry().toByteArray());
-    mustSync = true;
-    long countdown = Long.MAX_VALUE - proof.getEntry().getIndex();
-    putFact(
-        removalPrefix(allowed ? REMOVAL : DOUBTED_REMOVAL, conversation)
-            .u64(countdown)
-            .hash(digest)
-            .toBytes(),
-        proof.toByteArray());
+    noteNewFact(conversation);
+    putFact(removalKey(conversation, proof, allowed), proof.toByteArray());
   }
 
-  void putRuling(ConversationId subject, RosterProof proof) {
-    mustSync |= new Rulings(facts).keep(subject, proof);
+  boolean hasRemoval(ConversationId conversation, RosterProof proof, boolean allowed) {
+    return facts.get(RECORDS, removalKey(conversation, proof, allowed)) != null;
+  }
+
+  private static byte[] removalKey(
+      ConversationId conversation, RosterProof proof, boolean allowed) {
+    return removalPrefix(allowed ? REMOVAL : DOUBTED_REMOVAL, conversation)
+        .u64(Long.MAX_VALUE - proof.getEntry().getIndex())
+        .hash(Hash.digest(proof.getEntry().getEntry().toByteArray()))
+        .toBytes();
+  }
+
+  /** Returns whether it is new. */
+  boolean putRuling(ConversationId subject, RosterProof proof) {
+    boolean news = new Rulings(facts).keep(subject, proof);
+    if (news) {
+      noteNewFact(subject);
+    }
+    return news;
   }
 
   List<RosterProof> rulingsOn(ConversationId subject) {
@@ -202,6 +223,7 @@ final class ConversationStore implements AutoCloseable {
 
   void putFollower(UserId user, ConversationId conversation) {
     putFact(followerKey(user, conversation), Changes.NOTHING);
+    index().add(conversation);
   }
 
   boolean hasFollower(UserId user, ConversationId conversation) {
@@ -215,8 +237,7 @@ final class ConversationStore implements AutoCloseable {
         RECORDS,
         followerPrefix(user),
         (key, _) -> {
-          ConversationId conversation =
-              ConversationId.decode(Arrays.copyOfRange(key, WitnessTuning.GROUP_BYTES, key.length));
+          ConversationId conversation = followedBy(key);
           if (wanted.test(conversation)) {
             found.add(conversation);
           }
@@ -227,12 +248,10 @@ final class ConversationStore implements AutoCloseable {
 
   /**
    * Gives the commit of the changes so far. Any thread may run it, before the next cut. They then
-   * survive a crash of the process, and evidence, removals and rulings also a loss of power.
+   * survive a loss of power.
    */
   Runnable cut() {
-    boolean sync = mustSync;
-    mustSync = false;
-    return files.cut(sync);
+    return files.cut(false);
   }
 
   /** Leaves the database open. */
@@ -256,6 +275,15 @@ final class ConversationStore implements AutoCloseable {
   /** A lying relay can give two shards' conversations one founding hash. */
   private static Hash keyOf(ConversationId conversation) {
     return Hash.digest(conversation.encode());
+  }
+
+  private static Hash keyOfFacts(ConversationId conversation) {
+    return Hash.digest(conversation.write(new Encoder()).u8(0).toBytes());
+  }
+
+  private static ConversationId followedBy(byte[] followerKey) {
+    return ConversationId.decode(
+        Arrays.copyOfRange(followerKey, WitnessTuning.GROUP_BYTES, followerKey.length));
   }
 
   private static Hash keyOfRemoval(ConversationId conversation, UserId user) {

@@ -2,12 +2,17 @@ package org.chainmail.witness;
 
 import static org.chainmail.witness.WitnessTuning.RECORDS;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.MergedDatings;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -17,31 +22,81 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.witness.Dating;
 
-/** How {@link Datings} are stored. All but pledges outlast a loss of power. */
+/** How {@link Datings} are stored. */
 record DatedHeads(ConversationStore store) {
   private static final int HEAD = 'v'; // conversation, device, source -> head
   private static final int PLEDGE = 'p'; // conversation, device -> heads
   private static final int PLEDGE_IN_TIME = 'q'; // The same, as it stood at the revocation
-  private static final int DATED = 'w'; // device -> nothing
+  private static final int COPIED = 'e'; // conversation, device -> other witnesses' dating
+  private static final int DATED = 'w'; // device -> when it was begun, or nothing
 
   boolean isDated(Hash device) {
     return store.facts().get(RECORDS, new Encoder().u8(DATED).hash(device).toBytes()) != null;
   }
 
-  void putDated(Hash device) {
-    putSynced(new Encoder().u8(DATED).hash(device), Changes.NOTHING);
+  /** {@code begunMillis} is 0 if it is not known. */
+  void putDated(Hash device, long begunMillis) {
+    putSynced(
+        new Encoder().u8(DATED).hash(device),
+        begunMillis == 0 ? Changes.NOTHING : Longs.toByteArray(begunMillis));
+  }
+
+  private long begunMillis(Hash device) {
+    byte[] stored = store.facts().get(RECORDS, new Encoder().u8(DATED).hash(device).toBytes());
+    return stored == null || stored.length == 0 ? 0 : Longs.fromByteArray(stored);
+  }
+
+  /** Apart from this witness's own, since only the earlier of the two may count. */
+  void putCopied(ConversationId id, Dating dating) {
+    Hash device = Protos.hash(dating.getDevice());
+    Optional<Dating> before = copied(id, device);
+    Dating checked = readableThrough(dating, Long.MAX_VALUE).toBuilder().clearOpen().build();
+    Dating merged = before.map(it -> MergedDatings.of(it, checked)).orElse(checked);
+    if (!before.equals(Optional.of(merged))) {
+      putSynced(keyOf(COPIED, id, device), merged.toByteArray());
+      store.noteNewFact(id);
+    }
+  }
+
+  private Optional<Dating> copied(ConversationId id, Hash device) {
+    byte[] stored = store.facts().get(RECORDS, keyOf(COPIED, id, device).toBytes());
+    try {
+      return stored == null ? Optional.empty() : Optional.of(Dating.parseFrom(stored));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<Dating> allIn(ConversationId id) {
+    Set<Hash> devices = new TreeSet<>();
+    for (int kind : new int[] {HEAD, PLEDGE_IN_TIME, COPIED}) {
+      byte[] prefix = id.write(new Encoder().u8(kind)).toBytes();
+      store
+          .facts()
+          .scan(
+              RECORDS,
+              prefix,
+              (key, _) -> {
+                devices.add(Protos.hash(ByteString.copyFrom(key, prefix.length, Hash.BYTES)));
+                return true;
+              });
+    }
+    return devices.stream().map(device -> get(id, device, false)).toList();
   }
 
   void put(ConversationId id, Hash device, Head head) {
     putSynced(keyOf(HEAD, id, device).hash(head.hash()), encode(head));
+    store.noteNewFact(id);
   }
 
   void putWordOf(UserId node, ConversationId id, Hash device, Head head) {
     putFirstOrLast(keyOf(HEAD, id, device).name(node.name()), head);
+    store.noteNewFact(id);
   }
 
   void putCountersigned(UserId node, ConversationId id, Hash device, Head head) {
     putFirstOrLast(keyOf(HEAD, id, device).name(node.name()).u8(2), head);
+    store.noteNewFact(id);
   }
 
   /** An honest node gives two, and a lying one must not fill the answer. */
@@ -65,28 +120,45 @@ record DatedHeads(ConversationStore store) {
     }
   }
 
-  /** {@code readable} hides from a former member how far the conversation has gone since. */
-  Dating.Builder get(ConversationId id, Hash device, long readable) {
-    Set<ByteString> heads = new LinkedHashSet<>();
+  /** This witness's own, which {@code mayGrow} or not, merged with the other witnesses'. */
+  Dating get(ConversationId id, Hash device, boolean mayGrow) {
+    Dating.Builder own =
+        Dating.newBuilder()
+            .setDevice(Protos.bytes(device))
+            .setBegunMs(begunMillis(device))
+            .setOpen(mayGrow);
     store
         .facts()
         .scan(
             RECORDS,
             keyOf(HEAD, id, device).toBytes(),
-            (_, value) -> {
-              Head head = Decoder.whole(value, "head", Head::read);
-              Head told = head.index() > readable ? new Head(readable + 1, Hash.ZERO) : head;
-              heads.add(Protos.bytes(encode(told)));
+            (_, head) -> {
+              if (!own.getHeadsList().contains(Protos.bytes(head))) {
+                own.addHeads(Protos.bytes(head));
+              }
               return true;
             });
-    Dating.Builder dating = Dating.newBuilder().addAllHeads(heads);
     byte[] pledged = store.facts().get(RECORDS, keyOf(PLEDGE_IN_TIME, id, device).toBytes());
     if (pledged != null) {
-      Decoder.whole(pledged, "pledge", in -> in.list(Head::read)).stream()
-          .filter(head -> head.index() <= readable)
-          .forEach(head -> dating.addPledged(Protos.bytes(encode(head))));
+      Decoder.whole(pledged, "pledge", in -> in.list(Head::read))
+          .forEach(head -> own.addPledged(Protos.bytes(encode(head))));
     }
-    return dating;
+    return copied(id, device)
+        .map(other -> MergedDatings.of(own.build(), other))
+        .orElseGet(own::build);
+  }
+
+  /** Hides from a former member how far the conversation has gone since. */
+  static Dating readableThrough(Dating whole, long index) {
+    Dating.Builder shown = whole.toBuilder().clearHeads().clearPledged();
+    decode(whole.getHeadsList()).stream()
+        .map(head -> head.index() > index ? new Head(index + 1, Hash.ZERO) : head)
+        .distinct()
+        .forEach(head -> shown.addHeads(Protos.bytes(encode(head))));
+    decode(whole.getPledgedList()).stream()
+        .filter(head -> head.index() <= index)
+        .forEach(head -> shown.addPledged(Protos.bytes(encode(head))));
+    return shown.build();
   }
 
   static List<Head> decode(List<ByteString> heads) {
@@ -107,6 +179,5 @@ record DatedHeads(ConversationStore store) {
 
   private void putSynced(Encoder key, byte[] value) {
     store.facts().write(Changes.of(RECORDS, key.toBytes(), value));
-    store.syncNext();
   }
 }

@@ -90,7 +90,7 @@ final class DatingCopies {
         claims
             .addPartsBuilder()
             .setConversation(Protos.bytes(id))
-            .setDating(heads.get(id, device, Long.MAX_VALUE));
+            .setDating(heads.get(id, device, false).toBuilder().clearDevice());
       }
       ByteString encoded = claims.build().toByteString();
       unsent.add(
@@ -161,12 +161,16 @@ final class DatingCopies {
   private void take(Hash device, KeptDating.Claims claims) {
     for (KeptDating.Claims.Part part : claims.getPartsList()) {
       ConversationId id = Protos.conversation(part.getConversation());
+      if (part.getDating().getBegunMs() != 0) {
+        heads.putCopied(id, part.getDating().toBuilder().setDevice(claims.getDevice()).build());
+        continue;
+      }
       DatedHeads.decode(part.getDating().getHeadsList())
           .forEach(head -> heads.put(id, device, head));
       heads.putPledged(id, device, DatedHeads.decode(part.getDating().getPledgedList()));
       heads.fixPledge(id, device);
     }
-    heads.putDated(device);
+    heads.putDated(device, 0);
   }
 
   /** They are of that node's shards alone, so the revocation does not count as dated. */

@@ -2,6 +2,7 @@ package org.chainmail.witness;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
@@ -18,16 +21,16 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
-import org.chainmail.protocol.Signer;
-import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.Dating;
+import org.chainmail.wire.witness.HeldCopy;
 import org.chainmail.wire.witness.LastHeads;
 import org.chainmail.wire.witness.Lodgements;
 import org.chainmail.wire.witness.Pledge;
@@ -53,7 +56,9 @@ final class Datings {
   private final DatedHeads heads;
   private final DatingCopies copies;
   private final DirectoryState directory;
-  private final WitnessConfig config;
+  private final Predicate<ConversationId> owned;
+  private final Consumer<HeldCopy> otherOwners;
+  private final InstantSource clock;
   private final LongSupplier nanoTime;
   private final Map<Hash, Open> open = new LinkedHashMap<>();
   private final Set<Connection> nodes = new LinkedHashSet<>();
@@ -66,17 +71,18 @@ final class Datings {
 
   Datings(
       ConversationStore store,
-      DirectoryState directory,
-      WitnessConfig config,
-      Signer signer,
-      Trust trust,
+      WitnessService.Surroundings around,
+      Predicate<ConversationId> owned,
+      Consumer<HeldCopy> otherOwners,
       LongSupplier nanoTime) {
     this.store = store;
-    this.directory = directory;
-    this.config = config;
+    this.owned = owned;
+    this.otherOwners = otherOwners;
+    directory = around.directory();
+    clock = around.clock();
     this.nanoTime = nanoTime;
     heads = new DatedHeads(store);
-    copies = new DatingCopies(heads, directory, signer, trust, nanoTime);
+    copies = new DatingCopies(heads, directory, around.signer(), around.trust(), nanoTime);
     seen =
         Optional.ofNullable(store.facts().get(WitnessTuning.RECORDS, PROGRESS))
             .map(it -> Decoder.whole(it, "progress", in -> new Progress(in.u64(), in.u64())));
@@ -107,16 +113,22 @@ final class Datings {
   private boolean finishIfDue(Open dating) {
     boolean due = dating.untilNanos - nanoTime.getAsLong() <= 0;
     if (due) {
-      copies.leave(dating.revocation.certificate(), dating.conversations);
+      share(dating.revocation.certificate(), dating.conversations);
     }
     return due;
   }
 
-  /** Synced, so that a loss of power does not pass for a long absence. */
+  private void share(Hash device, Set<ConversationId> conversations) {
+    copies.leave(device, conversations);
+    for (ConversationId id : conversations) {
+      otherOwners.accept(CopyMaker.of(id).addDatings(heads.get(id, device, false)).build());
+    }
+  }
+
+  /** So that a loss of power does not pass for a long absence. */
   private void save(Progress finished) {
     byte[] value = new Encoder().u64(finished.size).u64(finished.issuedAtMillis).toBytes();
     store.facts().write(Changes.of(WitnessTuning.RECORDS, PROGRESS, value));
-    store.syncNext();
   }
 
   private void date(Progress before, long size) {
@@ -140,12 +152,13 @@ final class Datings {
 
   private void date(Revocation revocation, Progress before) {
     Hash device = revocation.certificate();
+    // A former owner's heads are old, and must not displace those of a present one that heard
+    // later.
     Set<ConversationId> conversations =
-        new LinkedHashSet<>(
-            store.conversationsOf(revocation.subject(), Integer.MAX_VALUE, _ -> true));
+        new LinkedHashSet<>(store.conversationsOf(revocation.subject(), Integer.MAX_VALUE, owned));
     if (heads.isDated(device)) {
       // The witness stopped before it had finished. What it has heard since came too late.
-      copies.leave(device, conversations);
+      share(device, conversations);
       return;
     }
     open.put(
@@ -155,20 +168,23 @@ final class Datings {
             before,
             nanoTime.getAsLong() + LastHeadsFrames.OPEN_FOR.toNanos(),
             conversations));
-    heads.putDated(device);
+    heads.putDated(device, directory.level().isAtLeast(Level.TWO) ? clock.millis() : 0);
     for (ConversationId id : conversations) {
       store.get(id).heads().forEach(head -> heads.put(id, device, head));
       heads.fixPledge(id, device);
     }
   }
 
-  void onPledge(UserId user, Hash device, Pledge pledge) {
+  /** Gives its conversation, if it is kept. */
+  Optional<ConversationId> onPledge(UserId user, Hash device, Pledge pledge) {
     ConversationId id = Protos.conversation(pledge.getConversation());
     MalformedException.requireAtMost(
         pledge.getHeadsCount(), PostLimits.PLEDGED_HEADS, "the number of heads in a pledge");
-    if (!directory.isRevoked(device) && store.hasFollower(user, id)) {
-      heads.putPledged(id, device, DatedHeads.decode(pledge.getHeadsList()));
+    if (directory.isRevoked(device) || !store.hasFollower(user, id)) {
+      return Optional.empty();
     }
+    heads.putPledged(id, device, DatedHeads.decode(pledge.getHeadsList()));
+    return Optional.of(id);
   }
 
   /** True if it wrote anything. */
@@ -183,7 +199,7 @@ final class Datings {
       ConversationId id = Protos.conversation(item.getConversation());
       Hash device = Protos.hash(item.getDevice());
       Open dating = open.get(device);
-      if (dating != null && config.owns(id)) {
+      if (dating != null && owned.test(id)) {
         heads.putWordOf(node, id, device, DatedHeads.decode(item.getHead()));
         dating.conversations.add(id);
         wrote = true;
@@ -212,15 +228,13 @@ final class Datings {
    */
   Dating of(ConversationId id, Hash device, long readable) {
     boolean closed = directory.decrees().restoreNotice(id.shard()).isPresent();
-    return heads
-        .get(id, device, closed ? Long.MAX_VALUE : readable)
-        .setDevice(Protos.bytes(device))
-        .setOpen(
-            open.containsKey(device)
-                || !directory.isRevoked(device)
-                || isBehind()
-                || copies.recall(device))
-        .build();
+    boolean mayGrow =
+        open.containsKey(device)
+            || !directory.isRevoked(device)
+            || isBehind()
+            || copies.recall(device);
+    return DatedHeads.readableThrough(
+        heads.get(id, device, mayGrow), closed ? Long.MAX_VALUE : readable);
   }
 
   /** The directory grows on another thread. */

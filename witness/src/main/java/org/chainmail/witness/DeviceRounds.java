@@ -2,13 +2,11 @@ package org.chainmail.witness;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,8 +16,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -30,6 +29,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Inquiry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,11 +72,13 @@ final class DeviceRounds {
   private final Map<ByteString, EncodedNotice> newest = new HashMap<>();
 
   private final Throttle hurry;
-  private final List<OwnerLink> ownerLinks = new ArrayList<>();
+  private final Supplier<Ownership> ownership;
+  private final OwnerRoutes routes;
   private final Counter reports;
   private final Counter bulletins;
   private final Counter turnedAway;
   private final AtomicInteger sessionCount = new AtomicInteger();
+  private volatile boolean reachesAll;
   private int lastSession;
   private long ticks;
   private long warnAgainAtTick;
@@ -86,9 +88,13 @@ final class DeviceRounds {
   DeviceRounds(
       WitnessConfig config,
       DirectoryState directory,
+      Supplier<Ownership> ownership,
       EventLoop loop,
+      WitnessService.Dialler dialler,
       AtomicBoolean busy,
       MeterRegistry meters) {
+    this.ownership = ownership;
+    this.routes = new OwnerRoutes(this, loop, dialler);
     this.config = config;
 
     this.directory = directory;
@@ -104,26 +110,19 @@ final class DeviceRounds {
 
   /** Links to every partition's owner, this process included, and starts the rounds. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the event loop.
-  void start(List<HostAndPort> owners, WitnessService.Dialler dialler) {
-    for (HostAndPort owner : owners) {
-      ownerLinks.add(
-          new OwnerLink(
-              this, ownerLinks.size(), owners.size(), loop, open -> dialler.dial(owner, open)));
-    }
+  void start() {
     loop.scheduleAtFixedRate(this::tick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** The partitions that cannot be reached. Any thread may ask, once started. */
-  List<Integer> unlinked() {
-    return IntStream.range(0, ownerLinks.size())
-        .filter(partition -> !ownerLinks.get(partition).isConnected())
-        .boxed()
-        .toList();
+  /** Whether every partition is served. Any thread may ask. */
+  boolean reachesAll() {
+    return reachesAll;
   }
 
   FrameHandler admit(Connection connection, Certificate device) throws Disconnect {
-    if (ownerLinks.isEmpty()) {
-      throw new Disconnect(Disconnect.Reason.BUSY, "this witness is starting");
+    followOwnership();
+    if (!routes.ownership().isListed()) {
+      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, WitnessService.UNLISTED);
     }
     if (byDevice.size() >= config.maxDevices()) {
       warnOfFullness();
@@ -154,14 +153,14 @@ final class DeviceRounds {
     return directory;
   }
 
-  List<OwnerLink> ownerLinks() {
-    return ownerLinks;
+  OwnerRoutes routes() {
+    return routes;
   }
 
   void join(DeviceSession session) {
     turnOf(session.id()).add(session);
     sessionCount.incrementAndGet();
-    ownerLinks.forEach(ownerLink -> ownerLink.send(session.subscription(ownerLink.partition())));
+    routes.links().forEach(link -> link.send(session.subscription(link)));
   }
 
   void leave(DeviceSession session, Certificate device) {
@@ -172,7 +171,7 @@ final class DeviceRounds {
     hurried.remove(session);
     sessionCount.decrementAndGet();
     Errand farewell = session.farewell();
-    ownerLinks.forEach(ownerLink -> ownerLink.send(farewell));
+    routes.links().forEach(link -> link.send(farewell));
   }
 
   // Steps of the golden ratio fill a round evenly, and keep devices that connect together far
@@ -182,16 +181,35 @@ final class DeviceRounds {
     return turns.get((int) ((Integer.toUnsignedLong(session * GOLDEN_STEP) * turns.size()) >>> 32));
   }
 
-  int partitionOf(ConversationId conversation) {
-    return conversation.shard() % ownerLinks.size();
+  void forward(ConversationId conversation, Errand errand) {
+    OwnerLink link = routes.linkFor(conversation);
+    if (link != null) {
+      link.send(errand);
+    }
   }
 
-  void forward(ConversationId conversation, Errand errand) {
-    if (errand.hasReport()) {
-      reports.increment();
-      reportsThisSecond++;
-    }
-    ownerLinks.get(partitionOf(conversation)).send(errand);
+  void countReports(int count) {
+    reports.increment(count);
+    reportsThisSecond += count;
+  }
+
+  void inquire(DeviceSession session, Inquiry inquiry, Errand.Builder from) {
+    OpenInquiry.begin(
+        inquiry,
+        from,
+        routes.ownersOf(Protos.conversation(inquiry.getConversation())),
+        loop,
+        answer -> {
+          if (turnOf(session.id()).session(session.id()) != null) {
+            session.take(answer);
+            hurry(session);
+          }
+        });
+  }
+
+  private void hurry(DeviceSession session) {
+    hurried.add(session);
+    hurry.request();
   }
 
   boolean isBusy() {
@@ -218,17 +236,16 @@ final class DeviceRounds {
   void onLinked(OwnerLink ownerLink) {
     turns.forEach(
         turn ->
-            turn.sessions()
-                .forEach(session -> ownerLink.send(session.subscription(ownerLink.partition()))));
+            turn.sessions().forEach(session -> ownerLink.send(session.subscription(ownerLink))));
   }
 
-  void onUnlinked(int partition) {
-    turns.forEach(turn -> turn.sessions().forEach(session -> session.onUnlinked(partition)));
+  void onUnlinked(OwnerLink link) {
+    turns.forEach(turn -> turn.sessions().forEach(session -> session.onUnlinked(link)));
   }
 
-  void deliver(int partition, Dispatch dispatch) {
+  void deliver(OwnerLink link, Dispatch dispatch) {
     if (dispatch.hasNotice() && !dispatch.getUrgent()) {
-      EncodedNotice notice = new EncodedNotice(partition, dispatch.getNotice());
+      EncodedNotice notice = new EncodedNotice(link, dispatch.getNotice());
       if (dispatch.getToAll()) {
         EncodedNotice older = newest.put(dispatch.getConversation(), notice);
         if (older != null) {
@@ -242,9 +259,8 @@ final class DeviceRounds {
     }
     for (int i = 0; i < dispatch.getSessionsCount(); i++) {
       DeviceSession session = turnOf(dispatch.getSessions(i)).session(dispatch.getSessions(i));
-      if (session != null && session.take(partition, dispatch)) {
-        hurried.add(session);
-        hurry.request();
+      if (session != null && session.take(link, dispatch)) {
+        hurry(session);
       }
     }
   }
@@ -258,6 +274,14 @@ final class DeviceRounds {
     hurried.clear();
   }
 
+  private void followOwnership() {
+    Ownership now = ownership.get();
+    if (!now.equals(routes.ownership())) {
+      routes.follow(now);
+      List.copyOf(byDevice.values()).forEach(session -> session.follow(now));
+    }
+  }
+
   private void tick() {
     try {
       if (ticks % TICKS_PER_SECOND == 0) {
@@ -265,14 +289,16 @@ final class DeviceRounds {
             Math.max(LEAST_BACKLOG_PER_SECOND, QUIET_REPORTS_PER_SECOND - reportsThisSecond);
         busy.set(reportsThisSecond > QUIET_REPORTS_PER_SECOND);
         reportsThisSecond = 0;
-        ownerLinks.forEach(OwnerLink::probe);
       }
       if (ticks % (2L * turns.size()) == 0) {
         newest.clear();
       }
       if (ticks % TICKS_PER_DIAL == 0) {
-        ownerLinks.forEach(OwnerLink::dialIfDown);
+        followOwnership();
+        routes.tick();
       }
+      routes.reroute();
+      reachesAll = routes.ownership().isListed() && routes.reachAll();
       Collection<DeviceSession> due = turns.get((int) (ticks++ % turns.size())).sessions();
       due.forEach(DeviceSession::onTurn);
       bulletins.increment(due.size());

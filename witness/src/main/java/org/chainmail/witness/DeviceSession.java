@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
@@ -25,10 +27,12 @@ import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.Answer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Inquiry;
 import org.chainmail.wire.witness.Pledge;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
@@ -56,18 +60,23 @@ final class DeviceSession implements FrameHandler {
   private List<EncodedNotice> notices = new ArrayList<>();
 
   private final List<ByteString> dossiers = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>(0);
   private Hash lastDossier = Hash.ZERO;
   private int owedBytes;
 
+  // By the links' numbers.
   private final BitSet listed = new BitSet();
+  private final BitSet introduced = new BitSet();
+
+  // By partition.
   private final BitSet newlyListed = new BitSet();
   private final BitSet newlyResumed = new BitSet();
-  private final BitSet introduced = new BitSet();
   private final BitSet lost = new BitSet();
 
-  /** The last that the device was given, for each partition. */
-  private final long[] bookmarks;
+  /** The last that the device was given, for the partitions that each witness normally serves. */
+  private long[] bookmarks;
 
+  private boolean greeted;
   private boolean joined;
   private boolean started;
   private int postsThisRound;
@@ -81,16 +90,23 @@ final class DeviceSession implements FrameHandler {
     this.connection = connection;
     this.device = device;
     this.handovers = new HandoverNews(device.subject());
-    this.bookmarks = new long[rounds.ownerLinks().size()];
+    this.bookmarks = new long[rounds.routes().ownership().witnesses().size()];
   }
 
   int id() {
     return id;
   }
 
-  Errand subscription(int partition) {
-    introduced.clear(partition);
-    return errand().setSubscribe(bookmarks[partition]).build();
+  void follow(Ownership ownership) {
+    bookmarks = Arrays.copyOf(bookmarks, ownership.witnesses().size());
+    if (!ownership.isListed()) {
+      close(Disconnect.Reason.UNAVAILABLE, WitnessService.UNLISTED);
+    }
+  }
+
+  Errand subscription(OwnerLink link) {
+    introduced.clear(link.number());
+    return errand().setSubscribe(link.translate(bookmarks[link.route().lead()])).build();
   }
 
   Errand farewell() {
@@ -137,6 +153,7 @@ final class DeviceSession implements FrameHandler {
               .addAllRevoked(revokedIn(post, ask))
               .build());
     }
+    post.getInquiriesList().forEach(inquiry -> rounds.inquire(this, inquiry, errand()));
   }
 
   private static List<ByteString> revokedIn(Post post, ByteString ask) {
@@ -152,7 +169,7 @@ final class DeviceSession implements FrameHandler {
         post.getSerializedSize() <= PostLimits.BYTES
             && post.getReportsCount() <= PostLimits.ITEMS
             && post.getEvidenceCount() <= PostLimits.ITEMS
-            && post.getAsksCount() <= PostLimits.ITEMS
+            && post.getAsksCount() + post.getInquiriesCount() <= PostLimits.ITEMS
             && post.getPledgesCount() <= PostLimits.ITEMS
             && post.getRolesCount() <= PostLimits.ITEMS
             && post.getLagsCount() <= post.getAsksCount()
@@ -185,18 +202,40 @@ final class DeviceSession implements FrameHandler {
       throw new MalformedException("the post is not signed");
     }
     ByteString deviceId = Protos.bytes(device.id());
+    List<ByteString> inquired = Lists.transform(post.getInquiriesList(), Inquiry::getConversation);
+    rounds.countReports(post.getReportsCount());
     for (int i = 0; i < post.getReportsCount(); i++) {
       Report report = post.getReports(i);
       byte[] endorsement = MemberSignature.keptFormOf(batch.endorsement(i, device, signature));
       ConversationId conversation = Protos.conversation(report.getConversation());
       Errand.Builder errand =
-          errand().setBusy(rounds.isBusy()).setReport(report).setDevice(deviceId);
-      if (!introduced.get(rounds.partitionOf(conversation))) {
-        introduced.set(rounds.partitionOf(conversation));
-        errand.setCertificate(Protos.bytes(device.device().encode()));
+          errand()
+              .setBusy(rounds.isBusy())
+              .setReport(report)
+              .setDevice(deviceId)
+              .setEndorsement(Protos.bytes(endorsement));
+      boolean pressing = inquired.contains(report.getConversation());
+      // The answer to an ordinary ask must cover the report too.
+      if (!pressing || post.getAsksList().contains(report.getConversation())) {
+        sendToServingOwner(conversation, errand);
       }
-      rounds.forward(conversation, errand.setEndorsement(Protos.bytes(endorsement)).build());
+      if (pressing) {
+        Errand whole = introduce(errand).build();
+        rounds.routes().ownersOf(conversation).forEach(owner -> owner.send(whole));
+      }
     }
+  }
+
+  private void sendToServingOwner(ConversationId conversation, Errand.Builder report) {
+    OwnerLink link = rounds.routes().linkFor(conversation);
+    if (link != null) {
+      link.send((introduced.get(link.number()) ? report : introduce(report)).build());
+      introduced.set(link.number());
+    }
+  }
+
+  private Errand.Builder introduce(Errand.Builder report) {
+    return report.setCertificate(Protos.bytes(device.device().encode()));
   }
 
   private Errand.Builder errand() {
@@ -209,10 +248,19 @@ final class DeviceSession implements FrameHandler {
     owe(notice.size());
   }
 
+  /** Keeps it for the next bulletin. */
+  void take(Answer answer) {
+    if (answer.getSerializedSize() > OWED_BYTES && owedBytes > 0) {
+      send(heading()); // Two dossiers can take most of a frame.
+    }
+    answers.add(answer);
+    owe(answer.getSerializedSize());
+  }
+
   /** Keeps it for the next bulletin, and returns whether that should go at once. */
-  boolean take(int partition, Dispatch dispatch) {
+  boolean take(OwnerLink link, Dispatch dispatch) {
     switch (dispatch.getKindCase()) {
-      case NOTICE -> take(new EncodedNotice(partition, dispatch.getNotice()));
+      case NOTICE -> take(new EncodedNotice(link, dispatch.getNotice()));
       case DOSSIER -> {
         Hash digest = Hash.digest(dispatch.getDossier().toByteArray());
         ByteString dossier = digest.equals(lastDossier) ? REPEAT : dispatch.getDossier();
@@ -221,12 +269,12 @@ final class DeviceSession implements FrameHandler {
         owe(dossier.size());
       }
       case LISTED, RESUMED -> {
-        listed.set(partition);
-        (dispatch.hasListed() ? newlyListed : newlyResumed).set(partition);
-        return listed.cardinality()
-            >= rounds.ownerLinks().stream().filter(OwnerLink::isConnected).count();
+        listed.set(link.number());
+        link.route().share().addTo(dispatch.hasListed() ? newlyListed : newlyResumed);
+        return rounds.routes().links().stream()
+            .allMatch(each -> listed.get(each.number()) || !rounds.routes().isAnswering(each));
       }
-      case BOOKMARK, KIND_NOT_SET -> {}
+      case BOOKMARK, READY, KIND_NOT_SET -> {}
     }
     return dispatch.getUrgent();
   }
@@ -241,12 +289,13 @@ final class DeviceSession implements FrameHandler {
   /**
    * The owner may return with an empty disk, so what it said must not pass for its next listing.
    */
-  void onUnlinked(int partition) {
-    notices.removeIf(each -> each.partition() == partition);
-    listed.clear(partition);
-    newlyListed.clear(partition);
-    newlyResumed.clear(partition);
-    lost.set(partition);
+  void onUnlinked(OwnerLink link) {
+    notices.removeIf(each -> each.source().equals(link));
+    listed.clear(link.number());
+    Share share = link.route().share();
+    share.removeFrom(newlyListed);
+    share.removeFrom(newlyResumed);
+    share.addTo(lost);
   }
 
   void onTurn() {
@@ -263,12 +312,12 @@ final class DeviceSession implements FrameHandler {
   /** The session must have been handed all that was filed for it. */
   void sendBulletin() {
     Bulletin.Builder heading = heading();
-    for (int partition = 0; partition < bookmarks.length; partition++) {
-      long bookmark = listed.get(partition) ? rounds.ownerLinks().get(partition).bookmark() : 0;
-      bookmarks[partition] = bookmark == 0 ? bookmarks[partition] : bookmark;
-      heading.addBookmarks(bookmarks[partition]);
+    for (OwnerLink link : rounds.routes().links()) {
+      if (listed.get(link.number()) && link.bookmark() != 0) {
+        bookmarks[link.route().lead()] = link.bookmark();
+      }
     }
-    send(heading);
+    send(heading.addAllBookmarks(Longs.asList(bookmarks)));
   }
 
   private void send(Bulletin.Builder heading) {
@@ -279,6 +328,8 @@ final class DeviceSession implements FrameHandler {
     }
     notices = new ArrayList<>(); // A first listing is large, and clear() would keep its array.
     dossiers.clear();
+    answers.clear();
+    greeted = true;
     newlyListed.clear();
     newlyResumed.clear();
     lost.clear();
@@ -287,29 +338,28 @@ final class DeviceSession implements FrameHandler {
   }
 
   private Bulletin.Builder heading() {
-    List<OwnerLink> ownerLinks = rounds.ownerLinks();
+    int partitions = rounds.routes().ownership().partitions();
     Bulletin.Builder bulletin =
         Bulletin.newBuilder()
-            .setPartitions(ownerLinks.size())
+            .setPartitions(partitions)
+            .setTakesInquiries(!greeted)
+            .addAllAnswers(answers)
             .setBacklog(rounds.grantBacklog(backlog))
             .setBusy(
                 rounds.isBusy()
                     || !(newlyListed.isEmpty() || rounds.grantSignatures(notices.size())));
     backlog -= bulletin.getBacklog();
-    for (int partition = 0; partition < ownerLinks.size(); partition++) {
-      if (!listed.get(partition) || !ownerLinks.get(partition).isUsable()) {
-        bulletin.addUnreachable(partition);
-      }
-      if (newlyListed.get(partition)) {
-        bulletin.addListed(partition);
-      }
-      if (newlyResumed.get(partition)) {
-        bulletin.addResumed(partition);
-      }
-      if (lost.get(partition)) {
-        bulletin.addLost(partition);
+    BitSet unreachable = new BitSet(partitions);
+    unreachable.set(0, partitions);
+    for (OwnerLink link : rounds.routes().links()) {
+      if (listed.get(link.number()) && link.isUsable()) {
+        link.route().share().removeFrom(unreachable);
       }
     }
+    unreachable.stream().forEach(bulletin::addUnreachable);
+    newlyListed.stream().forEach(bulletin::addListed);
+    newlyResumed.stream().forEach(bulletin::addResumed);
+    lost.stream().forEach(bulletin::addLost);
     rounds.directory().head().ifPresent(head -> addRevocations(head, bulletin));
     return bulletin.addAllDuties(handovers.take(rounds.directory().decrees()));
   }

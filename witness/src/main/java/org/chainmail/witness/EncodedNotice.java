@@ -7,13 +7,13 @@ import org.chainmail.wire.witness.Bulletin;
 
 /** A notice that is shared by all who are owed it. */
 final class EncodedNotice {
-  private final int partition;
+  private final OwnerLink source;
   private final int size;
   private final byte[] field;
   private boolean superseded;
 
-  EncodedNotice(int partition, ByteString notice) {
-    this.partition = partition;
+  EncodedNotice(OwnerLink source, ByteString notice) {
+    this.source = source;
     size = CodedOutputStream.computeBytesSize(Bulletin.NOTICES_FIELD_NUMBER, notice);
     field = new byte[size];
     try {
@@ -23,8 +23,8 @@ final class EncodedNotice {
     }
   }
 
-  int partition() {
-    return partition;
+  OwnerLink source() {
+    return source;
   }
 
   int size() {

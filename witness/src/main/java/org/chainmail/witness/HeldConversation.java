@@ -38,7 +38,7 @@ final class HeldConversation {
 
   private static final int REMEMBERED_PREFIXES = 8;
 
-  private record Held(Receipt receipt, UserId poster) {
+  record Held(Receipt receipt, UserId poster) {
     long index() {
       return receipt.head().index();
     }
@@ -77,6 +77,18 @@ final class HeldConversation {
 
   List<Head> heads() {
     return heads.stream().map(held -> held.receipt.head()).toList();
+  }
+
+  List<Held> posted() {
+    return heads;
+  }
+
+  List<MemberSignature> signatures() {
+    return List.copyOf(signed);
+  }
+
+  Optional<Evidence> evidence() {
+    return Optional.ofNullable(evidence);
   }
 
   boolean isForked() {

@@ -13,17 +13,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.heads.Throttle;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.Dispatch;
+import org.chainmail.wire.witness.Dispatches;
 import org.chainmail.wire.witness.Errands;
 import org.chainmail.wire.witness.LastHeads;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the owner on a thread of its own, which reads the other processes' links itself. It goes on
@@ -38,7 +43,6 @@ final class OwnerThread {
   /** Then a link is not read until the disk has caught up, which in turn slows its devices. */
   private static final int LINK_BYTES_PER_BATCH = 2 << 20;
 
-  private final WitnessConfig config;
   private final PartitionOwner owner;
   private final EventLoop loop;
   private final Executor disk;
@@ -51,12 +55,11 @@ final class OwnerThread {
 
   /** A failure of the store, or a bug, completes {@code failure}, and then nothing more is done. */
   OwnerThread(
-      WitnessConfig config,
       PartitionOwner owner,
       EventLoop loop,
       Executor disk,
       CompletableFuture<RuntimeException> failure) {
-    this.config = config;
+
     this.owner = owner;
     this.loop = loop;
     this.disk = disk;
@@ -64,14 +67,11 @@ final class OwnerThread {
     this.batches = new Throttle(loop, BATCHING, guarded(this::endBatch));
   }
 
-  /** So that a revocation is dated at once, even if no device is there. */
+  /** So that revocations are dated and the other witnesses fed, even if no device is there. */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
-  void watchRevocations() {
+  void start() {
     loop.scheduleAtFixedRate(
-        guarded(() -> saveIf(owner.datings.review())),
-        0,
-        WATCHING.toMillis(),
-        TimeUnit.MILLISECONDS);
+        guarded(() -> saveIf(owner.review())), 0, WATCHING.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** On any thread. Serves a relay node, and passes its other frames on. */
@@ -114,36 +114,104 @@ final class OwnerThread {
   }
 
   /** On that thread. Serves another witness process, or this one's own devices. */
-  FrameHandler serve(Connection connection) {
-    SubscriberLink link = new SubscriberLink(++links, connection);
-    owner.onOpen(link);
-    return new FrameHandler() {
-      @Override
-      public void onFrame(ByteBuf frame) throws IOException {
-        Errands errands = Errands.parseFrom(Protos.inPlace(ByteBufUtil.getBytes(frame)));
-        requireOwnPartition(errands);
-        if (errands.getErrandsCount() > 0) {
-          int bytes = bytesInBatch.merge(connection, frame.readableBytes(), Integer::sum);
-          connection.channel().config().setAutoRead(bytes < LINK_BYTES_PER_BATCH);
-          guarded(() -> owner.handle(link, errands.getErrandsList())).run();
-          batches.request();
-        }
-      }
+  FrameHandler serve(Connection connection, UserId witness) {
+    return new Served(connection, witness);
+  }
 
-      @Override
-      public void onClose(Disconnect why) {
-        owner.onClose(link);
+  /** Its first frame says what a link is for. */
+  private final class Served implements FrameHandler {
+    private final Connection connection;
+    private final UserId witness;
+    private @Nullable SubscriberLink link;
+    private Standing.@Nullable Source source;
+
+    Served(Connection connection, UserId witness) {
+      this.connection = connection;
+      this.witness = witness;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) throws IOException {
+      Errands errands = Errands.parseFrom(Protos.inPlace(ByteBufUtil.getBytes(frame)));
+      if (link == null && source == null) {
+        open(errands);
+      } else if (errands.getPartitions() != 0) {
+        requireOwnPartition(errands);
       }
-    };
+      guarded(
+              () -> {
+                saveIf(owner.datings.review());
+                take(errands);
+              })
+          .run();
+      // A mark comes every second, and can wait for a commit that has another cause.
+      if (errands.getErrandsList().stream().anyMatch(errand -> !errand.hasMark())) {
+        int bytes = bytesInBatch.merge(connection, frame.readableBytes(), Integer::sum);
+        connection.channel().config().setAutoRead(bytes < LINK_BYTES_PER_BATCH);
+        batches.request();
+      }
+    }
+
+    private void open(Errands first) throws Disconnect {
+      if (first.getFeeder().isEmpty()) {
+        link =
+            new SubscriberLink(
+                ++links,
+                connection,
+                first.hasShare() ? Share.decode(first.getShare())::covers : solePartitionIn(first));
+        owner.onOpen(link);
+      } else {
+        source = owner.standing.onOpen(first.getFeeder(), witness);
+      }
+    }
+
+    private void take(Errands errands) {
+      boolean isProbe = errands.getErrandsCount() == 0;
+      if (source != null) {
+        owner.standing.onFrame(source);
+        if (isProbe) {
+          connection.send(owner.standing.wantFrom(source));
+        } else {
+          owner.handleFed(source, errands.getErrandsList());
+        }
+      } else if (link != null && !isProbe) {
+        owner.handle(link, errands.getErrandsList());
+      } else if (errands.hasShare() && errands.getShare().isEmpty()) {
+        connection.send(
+            Dispatches.newBuilder()
+                .addDispatches(Dispatch.newBuilder().setReady(owner.standing.ready().encode()))
+                .build());
+      }
+    }
+
+    @Override
+    public void onClose(Disconnect why) {
+      if (link != null) {
+        owner.onClose(link);
+      } else if (source != null) {
+        owner.standing.onClose(source);
+      }
+    }
+  }
+
+  private Predicate<ConversationId> solePartitionIn(Errands errands) throws Disconnect {
+    requireOwnPartition(errands);
+    int partition = errands.getPartition();
+    int partitions = errands.getPartitions();
+    return conversation -> conversation.shard() % partitions == partition;
   }
 
   private void requireOwnPartition(Errands errands) throws Disconnect {
-    if (errands.getPartition() != config.partition()
-        || errands.getPartitions() != config.partitions()) {
+    Ownership ownership = owner.followOwnership();
+    int count = ownership.witnesses().size();
+    if (!ownership.isListed()) {
+      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, WitnessService.UNLISTED);
+    }
+    if (errands.getPartition() != ownership.position() || errands.getPartitions() != count) {
       throw new Disconnect(
           Disconnect.Reason.MALFORMED,
           "this is partition %d of %d: list the witnesses in the same order everywhere"
-              .formatted(config.partition(), config.partitions()));
+              .formatted(ownership.position(), count));
     }
   }
 
@@ -171,7 +239,10 @@ final class OwnerThread {
     batch.announcements().forEach(Runnable::run);
     if (owner.owesListing(SubscriberLink::hasRoom)) {
       endBatch();
-    } else if (unsaved || !bytesInBatch.isEmpty() || owner.owesListing(_ -> true)) {
+    } else if (unsaved
+        || !bytesInBatch.isEmpty()
+        || owner.owesListing(_ -> true)
+        || owner.isCopying()) {
       batches.request();
     }
   }

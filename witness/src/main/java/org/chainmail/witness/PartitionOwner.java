@@ -3,19 +3,17 @@ package org.chainmail.witness;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
@@ -42,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The owner of one partition's conversations: it checks what devices post, stores it, and tells
+ * The owner of some partitions' conversations: it checks what devices post, stores it, and tells
  * those who follow. Nothing leaves before the commit, so no device hears of what a crash could take
  * back. For one thread.
  */
@@ -64,57 +62,109 @@ final class PartitionOwner {
   /** The commit may block on the disk, and any thread may run it. The announcements must follow. */
   record Batch(Runnable commit, List<Runnable> announcements) {}
 
-  private final WitnessConfig config;
   private final ConversationStore store;
   private final Trust trust;
   private final DirectoryState directory;
   final Datings datings;
   private final Subscribers subscribers = new Subscribers();
   private final Counter refused;
-  private final Counter forks;
-
-  /** The conversations whose followers are owed a notice, and those of them that cannot wait. */
-  private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
-
-  private final Set<ConversationId> urgent = new HashSet<>();
+  final Standing standing;
+  private final Supplier<Ownership> ownership;
+  private final LongSupplier nanoTime;
+  private final Holdings holdings;
+  private final CopyTaker copies;
+  private final Feeds feeds;
 
   PartitionOwner(
-      WitnessConfig config,
+      WitnessService.Surroundings around,
+      Supplier<Ownership> ownership,
       ConversationStore store,
-      Trust trust,
-      DirectoryState directory,
-      Datings datings,
-      MeterRegistry meters) {
-    this.config = config;
+      WitnessService.Dialler dialler,
+      LongSupplier nanoTime) {
+    this.ownership = ownership;
     this.store = store;
-    this.trust = trust;
-    this.directory = directory;
-    this.datings = datings;
-    this.refused = meters.counter("chainmail.witness.refused");
-    this.forks = meters.counter("chainmail.witness.forks");
+    this.nanoTime = nanoTime;
+    trust = around.trust();
+    directory = around.directory();
+    refused = around.meters().counter("chainmail.witness.refused");
+    holdings = new Holdings(store, directory, around.meters().counter("chainmail.witness.forks"));
+    copies = new CopyTaker(store, holdings, trust, directory);
+    standing = new Standing(store, nanoTime);
+    feeds = new Feeds(dialler, new CopyMaker(store, holdings), standing);
+    datings = new Datings(store, around, this::mayOwn, feeds::pass, nanoTime);
+  }
+
+  /** Call several times a second. True if a batch is due. */
+  boolean review() {
+    followOwnership();
+    feeds.tick(nanoTime.getAsLong());
+    boolean dated = datings.review();
+    return standing.review() || dated || feeds.areCopying();
+  }
+
+  Ownership followOwnership() {
+    Ownership now = ownership.get();
+    if (!now.equals(standing.ownership())) {
+      standing.follow(now);
+      feeds.follow(now);
+    }
+    return now;
+  }
+
+  private boolean mayOwn(ConversationId conversation) {
+    Ownership now = ownership.get();
+    return now.equals(Ownership.UNKNOWN)
+        || now.owns(conversation.shard())
+        || standing.ready().covers(conversation);
+  }
+
+  boolean isCopying() {
+    return feeds.areCopying();
   }
 
   void handle(SubscriberLink link, List<Errand> errands) {
-    var _ = datings.review();
+    handleAll(
+        errands,
+        errand ->
+            handle(
+                new Subscribers.Subscriber(link, errand.getSession(), new UserId(errand.getUser())),
+                errand));
+  }
+
+  /** What another witness feeds this one is not passed on, since it feeds the other owner too. */
+  void handleFed(Standing.Source source, List<Errand> errands) {
+    handleAll(
+        errands,
+        errand -> {
+          switch (errand.getKindCase()) {
+            case REPORT, EVIDENCE, PLEDGE -> {
+              var _ = take(new UserId(errand.getUser()), errand, _ -> {});
+            }
+            case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
+            case MARK -> standing.onMark(source, errand.getMark());
+            case SUBSCRIBE, UNSUBSCRIBE, ASK, KIND_NOT_SET -> {}
+          }
+        });
+  }
+
+  private void handleAll(List<Errand> errands, Consumer<Errand> handler) {
+
     for (List<Errand> some : Lists.partition(errands, ERRANDS_AT_A_TIME)) {
       store.prefetch(reportedIn(some));
-      some.forEach(errand -> handle(link, errand));
+      for (Errand errand : some) {
+        try {
+          handler.accept(errand);
+        } catch (MalformedException e) {
+          refused.increment();
+          LOG.debug("Refused a post by {}: {}", errand.getUser(), e.getMessage());
+        }
+      }
       storeChanged();
     }
   }
 
   private static List<ByteString> reportedIn(List<Errand> errands) {
     return Lists.transform(errands, errand -> errand.getReport().getConversation());
-  }
-
-  private void handle(SubscriberLink link, Errand errand) {
-    try {
-      UserId user = new UserId(errand.getUser());
-      handle(new Subscribers.Subscriber(link, errand.getSession(), user), errand);
-    } catch (MalformedException e) {
-      refused.increment();
-      LOG.debug("Refused a post by {}: {}", errand.getUser(), e.getMessage());
-    }
   }
 
   private void handle(Subscribers.Subscriber from, Errand errand) {
@@ -124,13 +174,23 @@ final class PartitionOwner {
         from.link().oweListing(from, errand.getSubscribe());
       }
       case UNSUBSCRIBE -> subscribers.remove(from);
-      case REPORT -> onReport(from, errand);
-      case EVIDENCE -> onEvidence(from, Evidence.decode(errand.getEvidence().toByteArray()));
+      case REPORT, EVIDENCE, PLEDGE ->
+          take(from.user(), errand, held -> tell(from, held))
+              .ifPresent(id -> feeds.pass(id, errand));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
-      case PLEDGE ->
-          datings.onPledge(from.user(), Protos.hash(errand.getDevice()), errand.getPledge());
-      case KIND_NOT_SET -> {}
+      case COPY, MARK, KIND_NOT_SET -> {}
     }
+  }
+
+  /** Gives the conversation if the errand changed anything in it. */
+  private Optional<ConversationId> take(
+      UserId user, Errand errand, Consumer<HeldConversation> onOutOfDate) {
+    if (errand.hasReport()) {
+      return onReport(user, errand, onOutOfDate);
+    }
+    return errand.hasPledge()
+        ? datings.onPledge(user, Protos.hash(errand.getDevice()), errand.getPledge())
+        : onEvidence(user, Evidence.decode(errand.getEvidence().toByteArray()));
   }
 
   void onOpen(SubscriberLink link) {
@@ -149,69 +209,80 @@ final class PartitionOwner {
   /** Takes all that was handled. The last batch must have been committed and announced. */
   Batch cut() {
     subscribers.links().forEach(this::listSome);
+    feeds.links().forEach(FeedLink::copySome);
     Runnable commit = store.cut();
     long bookmark = store.bookmarks().current();
-    return new Batch(commit, subscribers.links().stream().map(link -> link.cut(bookmark)).toList());
+    return new Batch(
+        commit,
+        Stream.concat(
+                feeds.links().stream().map(link -> link.cut(bookmark)),
+                subscribers.links().stream().map(link -> link.cut(bookmark)))
+            .toList());
   }
 
   private void storeChanged() {
-    changed.forEach(
-        (conversation, held) -> {
-          store.put(held);
-          announce(held, held.notice(), urgent.contains(conversation));
-        });
-    changed.clear();
-    urgent.clear();
+    holdings.storeChanged((held, urgent) -> announce(held, held.notice(), urgent));
   }
 
-  private void onReport(Subscribers.Subscriber from, Errand errand) {
+  private Optional<ConversationId> onReport(
+      UserId user, Errand errand, Consumer<HeldConversation> onOutOfDate) {
     if (!errand.getCertificate().isEmpty()) {
       store.certificates().keep(Certificate.decode(errand.getCertificate().toByteArray()));
     }
     Hash device = Protos.hash(errand.getDevice());
+    // A device is introduced only to the owner that serves it.
+    store
+        .certificates()
+        .keepIfNew(
+            device,
+            () ->
+                directory.devicesAndRetiredKeys(user).stream()
+                    .filter(it -> it.id().equals(device))
+                    .findAny());
     Report report = errand.getReport();
-    HeldConversation held = load(Protos.conversation(report.getConversation()));
+    HeldConversation held = holdings.load(Protos.conversation(report.getConversation()));
     Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
     if (known.isEmpty() && report.getReceipt().isEmpty()) {
-      return; // A signature for a head that has just been overtaken.
+      return Optional.empty(); // A signature for a head that has just been overtaken.
     }
     Receipt receipt = known.orElseGet(() -> checkedReceipt(report));
     List<PrefixProof> proofs = new ArrayList<>(report.getProofsCount());
     report.getProofsList().forEach(proof -> proofs.add(PrefixProof.decode(proof.toByteArray())));
-    List<ProvenChange> roster = checkedRoster(report, receipt);
+    List<Holdings.ProvenChange> roster = checkedRoster(report, receipt);
+    boolean kept = false;
+    for (RosterProof ruling : report.getRulingsList()) {
+      kept |= keepRuling(held.conversation(), ruling);
+    }
 
-    report.getRulingsList().forEach(proof -> keepRuling(held.conversation(), proof));
     boolean wasForked = held.isForked();
-    boolean news = seat(held, from.user());
-    news |= addRoster(held, roster);
-    news |= held.add(receipt, proofs, from.user());
-    if (!news
-        && errand.getBusy()
-        && !report.getReceipt().isEmpty()
-        && held.isSettledAbout(receipt)) {
-      return; // It crossed another member's post. Its signature is solicited if anyone wants it.
+    boolean news = holdings.seat(held, user, false);
+    news |= holdings.addRoster(held, roster);
+    kept |= holdings.addRemovals(held, roster);
+    news |= held.add(receipt, proofs, user);
+    // If it crossed another member's post, its signature is solicited when anyone wants it.
+    boolean crossed =
+        !news && errand.getBusy() && !report.getReceipt().isEmpty() && held.isSettledAbout(receipt);
+    if (!crossed) {
+      news |=
+          held.endorse(
+              new MemberSignature(receipt, user, device, errand.getEndorsement().toByteArray()),
+              this::isGood);
     }
-    news |=
-        held.endorse(
-            new MemberSignature(
-                receipt, from.user(), device, errand.getEndorsement().toByteArray()),
-            this::isGood);
     if (news) {
-      save(held, wasForked);
-    } else if (!report.getReceipt().isEmpty()) {
-      tell(from, held); // The device was out of date.
+      holdings.save(held, wasForked);
+    } else if (!crossed && !report.getReceipt().isEmpty()) {
+      onOutOfDate.accept(held);
     }
+    return news || kept ? Optional.of(held.conversation()) : Optional.empty();
   }
 
   /** One under a revoked key is passed over, since the head that came with it may be good. */
-  private void keepRuling(ConversationId subject, RosterProof proof) {
+  private boolean keepRuling(ConversationId subject, RosterProof proof) {
     Ruling ruling = Ruling.provedBy(proof, subject);
     if (!ruling.isAuthentic(trust)) {
       throw new MalformedException("a ruling is not signed by its sender and a relay node");
     }
-    if (!directory.isRevoked(ruling.receipt().node().id())) {
-      store.putRuling(subject, proof);
-    }
+    return !directory.isRevoked(ruling.receipt().node().id()) && store.putRuling(subject, proof);
   }
 
   private boolean isGood(MemberSignature signature) {
@@ -225,20 +296,16 @@ final class PartitionOwner {
 
   private Receipt checkedReceipt(Report report) {
     Receipt receipt = Receipt.decode(report.getReceipt().toByteArray());
-    if (!receipt.conversation().equals(Protos.conversation(report.getConversation()))
-        || !receipt.statement().digest().equals(Protos.hash(report.getDigest()))
-        || directory.isRevoked(receipt.node().id())
-        || !receipt.isAuthentic(trust)) {
+    if (!receipt.statement().digest().equals(Protos.hash(report.getDigest()))
+        || !isCredible(receipt, Protos.conversation(report.getConversation()))) {
       throw new MalformedException("its receipt is not a relay node's word for that head");
     }
     return receipt;
   }
 
-  private record ProvenChange(RosterChange change, RosterProof proof) {}
-
   /** In order. The id binds a founding record's body, so that one needs no signature. */
-  private List<ProvenChange> checkedRoster(Report report, Receipt receipt) {
-    SortedMap<Long, ProvenChange> changes = new TreeMap<>();
+  private List<Holdings.ProvenChange> checkedRoster(Report report, Receipt receipt) {
+    SortedMap<Long, Holdings.ProvenChange> changes = new TreeMap<>();
     for (ProvenEntry entry : report.getRosterList()) {
       RosterProof.Builder proof = RosterProof.newBuilder().setEntry(entry);
       if (entry.getIndex() > 0) {
@@ -248,85 +315,36 @@ final class PartitionOwner {
       if (change.index() > 0 && !change.entry().isAuthentic(change.head(), trust)) {
         throw new MalformedException("its sender did not sign a change of members");
       }
-      changes.put(change.index(), new ProvenChange(change, proof.build()));
+      changes.put(change.index(), new Holdings.ProvenChange(change, proof.build()));
     }
     return List.copyOf(changes.values());
   }
 
-  private void onEvidence(Subscribers.Subscriber from, Evidence evidence) {
+  private Optional<ConversationId> onEvidence(UserId user, Evidence evidence) {
     Optional<String> flaw = evidence.flaw(trust, directory::isRevoked);
     if (flaw.isPresent()) {
       throw new MalformedException(flaw.get());
     }
-    HeldConversation held = load(evidence.conversation());
+    HeldConversation held = holdings.load(evidence.conversation());
     boolean wasForked = held.isForked();
-    boolean seated = seat(held, from.user());
-    if (held.keep(evidence) || seated) {
-      save(held, wasForked);
+    boolean seated = holdings.seat(held, user, false);
+    if (!held.keep(evidence) && !seated) {
+      return Optional.empty();
     }
-  }
-
-  private boolean seat(HeldConversation held, UserId user) {
-    boolean known = held.seating().seats().containsKey(user);
-    held.seating().seat(user, Seating.Seat.UNPROVED, follow(held));
-    return !known;
-  }
-
-  private boolean addRoster(HeldConversation held, List<ProvenChange> roster) {
-    ConversationId id = held.conversation();
-    List<RosterChange> news = new ArrayList<>(0);
-    for (ProvenChange each : roster) {
-      if (held.seating().lacks(each.change.index())) {
-        store.putRosterProof(id, each.change.index(), each.proof);
-        news.add(each.change);
-      }
-    }
-    LongFunction<Optional<RosterChange>> stored =
-        index -> store.rosterProof(id, index).map(proof -> RosterChange.provedBy(proof, id));
-    if (!news.isEmpty()) {
-      held.seating().add(news, stored, follow(held));
-    }
-    for (ProvenChange each : roster) {
-      if (!each.change.removed().isEmpty() || !each.change.demoted().isEmpty()) {
-        store.putRemoval(id, each.proof, held.seating().mayHaveAllowed(each.change, stored));
-      }
-    }
-    return !news.isEmpty();
-  }
-
-  private Consumer<UserId> follow(HeldConversation held) {
-    return user -> store.putFollower(user, held.conversation());
-  }
-
-  private void save(HeldConversation held, boolean wasForked) {
-    changed.put(held.conversation(), held);
-    if (held.isForked() && !wasForked) {
-      urgent.add(held.conversation());
-      forks.increment();
-      LOG.warn("Holding evidence of a fork in conversation {}", held.conversation());
-    }
-  }
-
-  private HeldConversation load(ConversationId conversation) {
-    HeldConversation held = changed.get(conversation);
-    held = held != null ? held : store.get(conversation);
-    held.dropDiscredited(directory::isRevoked).ifPresent(store::setAside);
-    if (directory.decrees().successorOf(conversation.shard()).isPresent()) {
-      store.setAsideOf(conversation).ifPresent(held::showLost);
-    }
-    return held;
+    holdings.save(held, wasForked);
+    return Optional.of(held.conversation());
   }
 
   private void announce(HeldConversation held, Notice notice, boolean atOnce) {
     Seating seating = held.seating();
-    subscribers.tell(seating.audience(), notice, atOnce, true);
+    subscribers.tell(held.conversation(), seating.audience(), notice, atOnce, true);
     Set<UserId> justRemoved = seating.takeUntold();
 
     for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
       Seating.Seat seat = seating.seats().get(user);
       if (seat != null && seat.removed()) {
         long[] former = {Subscribers.keyOf(user)};
-        subscribers.tell(former, held.partingNotice(seat), atOnce, false);
+        subscribers.tell(held.conversation(), former, held.partingNotice(seat), atOnce, false);
       }
     }
   }
@@ -357,9 +375,9 @@ final class PartitionOwner {
     // A notice of one that has passed to another witness would keep devices from refilling that.
     List<ConversationId> known =
         store.conversationsOf(
-            user, LISTED, id -> config.owns(id) && (!resumes || store.hasChangedSince(since, id)));
+            user, LISTED, id -> link.covers(id) && (!resumes || store.hasChangedSince(since, id)));
     for (ConversationId conversation : known) {
-      HeldConversation held = load(conversation);
+      HeldConversation held = holdings.load(conversation);
       // A former member must not learn of its pace by coming back.
       if (!resumes
           || held.isForked()
@@ -384,11 +402,32 @@ final class PartitionOwner {
         .map(notice -> Dispatch.newBuilder().setNotice(notice.toByteString()));
   }
 
+  private void seatByReceipt(HeldConversation held, UserId user, ByteString shown) {
+    if (!shown.isEmpty()
+        && !held.seating().seats().containsKey(user)
+        && MalformedException.orEmpty(() -> Optional.of(Receipt.decode(shown.toByteArray())))
+            .filter(receipt -> isCredible(receipt, held.conversation()))
+            .isPresent()) {
+      holdings.seat(held, user, false);
+      holdings.save(held, held.isForked());
+    }
+  }
+
+  private boolean isCredible(Receipt receipt, ConversationId conversation) {
+    return receipt.conversation().equals(conversation)
+        && !directory.isRevoked(receipt.node().id())
+        && receipt.isAuthentic(trust);
+  }
+
   private void answer(Subscribers.Subscriber to, ConversationId conversation, Errand ask) {
     storeChanged(); // Announced later, a change would replace the notice that solicits.
-    HeldConversation held = load(conversation);
+    HeldConversation held = holdings.load(conversation);
+    seatByReceipt(held, to.user(), ask.getReceipt());
     Seating.Seat seat = held.seating().seats().get(to.user());
-    Dossier.Builder dossier = Dossier.newBuilder().setConversation(Protos.bytes(conversation));
+    Dossier.Builder dossier =
+        Dossier.newBuilder()
+            .setConversation(Protos.bytes(conversation))
+            .setMayLack(!standing.isCurrent(conversation));
     if (seat != null && seat.index() >= 0) {
       store.rosterProof(conversation, seat.index()).ifPresent(dossier::setSeat);
     }

@@ -77,6 +77,10 @@ final class Seating {
     return entries.size();
   }
 
+  List<Long> indexes() {
+    return List.copyOf(entries);
+  }
+
   /** The index after the last of them. */
   long end() {
     return entries.isEmpty() ? 0 : entries.last() + 1;

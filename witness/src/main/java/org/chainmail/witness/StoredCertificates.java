@@ -5,7 +5,9 @@ import static org.chainmail.witness.WitnessTuning.RECORDS;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -33,6 +35,13 @@ final class StoredCertificates implements Certificates {
       facts.write(Changes.of(RECORDS, key(certificate.id()), certificate.encode()));
     }
     return certificate.id();
+  }
+
+  /** {@code lookUp} is called only if it has not been kept since the start. */
+  void keepIfNew(Hash id, Supplier<Optional<Certificate>> lookUp) {
+    if (!written.contains(id)) {
+      lookUp.get().ifPresent(this::keep);
+    }
   }
 
   @Override

@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.Dispatch;
@@ -22,6 +24,7 @@ final class SubscriberLink {
 
   private final int number;
   private final Connection connection;
+  private final Predicate<ConversationId> covered;
   private final FrameBatch outgoing;
 
   /** Devices that wait for their listing, oldest first. Those of one user share it. */
@@ -30,12 +33,18 @@ final class SubscriberLink {
   private Dispatch.@Nullable Builder addressed;
 
   /** No other link of this owner has had the number. */
-  SubscriberLink(int number, Connection connection) {
+  SubscriberLink(int number, Connection connection, Predicate<ConversationId> covered) {
+    this.covered = covered;
     this.number = number;
     this.connection = connection;
     outgoing =
         new FrameBatch(
             connection, Dispatches.getDefaultInstance(), Dispatches.DISPATCHES_FIELD_NUMBER);
+  }
+
+  /** Whether its devices are to hear of that conversation from this owner. */
+  boolean covers(ConversationId conversation) {
+    return covered.test(conversation);
   }
 
   int number() {

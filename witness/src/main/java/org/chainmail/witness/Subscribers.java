@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Notice;
@@ -70,7 +71,8 @@ final class Subscribers {
    *
    * @param toAll if they are all the members, a busy ward's next notice may replace it on the way
    */
-  void tell(long[] users, Notice notice, boolean urgent, boolean toAll) {
+  void tell(
+      ConversationId conversation, long[] users, Notice notice, boolean urgent, boolean toAll) {
     long[][] found = new long[users.length][];
     int devices = 0;
     for (int i = 0; i < users.length; i++) {
@@ -81,7 +83,7 @@ final class Subscribers {
     for (long[] ofUser : found) {
       for (long address : ofUser) {
         SubscriberLink link = links.get(linkOf(address));
-        if (link.address((int) address)) {
+        if (link.covers(conversation) && link.address((int) address)) {
           used.add(link);
         }
       }

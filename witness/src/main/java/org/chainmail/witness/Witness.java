@@ -2,17 +2,19 @@ package org.chainmail.witness;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
@@ -20,6 +22,7 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DiskFolder;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -29,7 +32,7 @@ import org.chainmail.wire.transport.WebSocketServer;
 
 /**
  * A witness process: it passes signed heads between members, apart from the relay. It can withhold
- * but not forge. It serves its own devices, and owns one partition of the conversations.
+ * but not forge. It serves its own devices, and owns a share of the conversations.
  */
 public final class Witness implements AutoCloseable {
   private static final int HANDSHAKE_THREADS = 2;
@@ -51,7 +54,11 @@ public final class Witness implements AutoCloseable {
 
   /** Starts listening. */
   public Witness(
-      WitnessConfig config, Identity identity, DirectoryState directory, MeterRegistry meters)
+      WitnessConfig config,
+      Identity identity,
+      DirectoryState directory,
+      Supplier<Optional<List<ListedWitness>>> listed,
+      MeterRegistry meters)
       throws IOException {
     if (identity.certificate().role() != Role.WITNESS) {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
@@ -65,6 +72,16 @@ public final class Witness implements AutoCloseable {
             config.data().resolve("positions"),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
+    WitnessService.Surroundings around =
+        new WitnessService.Surroundings(
+            identity.signer(),
+            receipts,
+            directory,
+            listed,
+            loop -> diallerOn(loop, identity, directory),
+            () -> ownAddress(config),
+            InstantSource.system(),
+            meters);
     Opened opened =
         DamagedHeads.openOrSetAside(
             heads,
@@ -74,15 +91,12 @@ public final class Witness implements AutoCloseable {
                   store,
                   new WitnessService(
                       config,
-                      identity.signer(),
-                      receipts,
-                      directory,
+                      around,
                       store,
                       new DiskFolder(heads),
                       lodgements::serve,
                       threads,
-                      new SecureRandom(),
-                      meters));
+                      new SecureRandom()));
             });
     database = opened.database;
     service = opened.service;
@@ -96,22 +110,25 @@ public final class Witness implements AutoCloseable {
       release();
       throw e;
     }
-    WebSocketClient client = new WebSocketClient(sockets, identity.anchor(), ServerRole.WITNESS);
-    WitnessService.Dialler dialler =
-        (address, open) ->
-            client.connect(
-                address,
-                identity.signer(),
-                Route.DIRECT,
-                UnlessRevoked.opening(directory::isRevoked, open));
-    sockets.submit(() -> service.start(owners(config), dialler)).syncUninterruptibly();
+    service.start();
+  }
+
+  private static WitnessService.Dialler diallerOn(
+      EventLoop loop, Identity identity, DirectoryState directory) {
+    WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
+    return (address, open) ->
+        client.connect(
+            address,
+            identity.signer(),
+            Route.DIRECT,
+            UnlessRevoked.opening(directory::isRevoked, open));
   }
 
   public int port() {
     return server.port();
   }
 
-  /** Empty while every partition can be reached. */
+  /** See {@link WitnessService#whyNotReady}. */
   public Optional<String> whyNotReady() {
     return service.whyNotReady();
   }
@@ -133,14 +150,9 @@ public final class Witness implements AutoCloseable {
     database.close();
   }
 
-  private List<HostAndPort> owners(WitnessConfig config) {
+  private HostAndPort ownAddress(WitnessConfig config) {
     InetAddress bound = config.listen().getAddress();
     InetAddress self = bound.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound;
-    List<HostAndPort> owners = new ArrayList<>(config.witnesses());
-    if (!owners.isEmpty()) {
-      owners.remove(config.partition());
-    }
-    owners.add(config.partition(), HostAndPort.fromParts(self.getHostAddress(), port()));
-    return owners;
+    return HostAndPort.fromParts(self.getHostAddress(), port());
   }
 }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.transport.PublicTls;
 import org.chainmail.wire.transport.Transport;
@@ -15,8 +14,8 @@ import org.chainmail.wire.transport.UnprovenSockets;
 /**
  * How one witness process runs.
  *
- * @param witnesses every witness process, in the same order everywhere; empty if this is the only
- *     one
+ * @param witnesses used only if the authority lists witnesses without names: all of them, in the
+ *     same order everywhere, or none if this is the only one
  * @param partition this one's position among them
  * @param round the time between a device's bulletins
  */
@@ -49,13 +48,5 @@ public record WitnessConfig(
         Duration.ofMillis(settings.integer("round_ms", 100, longest, longest)),
         settings.integer(
             "max_devices", 1, 1_000_000, UnprovenSockets.peersThatFit(DEFAULT_MAX_DEVICES)));
-  }
-
-  boolean owns(ConversationId conversation) {
-    return conversation.shard() % partitions() == partition;
-  }
-
-  int partitions() {
-    return Math.max(1, witnesses.size());
   }
 }

@@ -57,7 +57,8 @@ public final class WitnessMain {
     DirectoryMirror mirror =
         DirectoryMirror.start(identity, config.data().resolve("directory"), authority, _ -> {});
     mirror.bindTo(registry);
-    Witness witness = new Witness(config, identity, mirror.directory(), registry);
+    Witness witness =
+        new Witness(config, identity, mirror.directory(), mirror::listedWitnesses, registry);
     if (metricsPort.isPresent()) {
       Monitor.start(
           new InetSocketAddress(config.listen().getAddress(), metricsPort.get()),

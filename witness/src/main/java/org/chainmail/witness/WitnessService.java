@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
@@ -20,6 +22,7 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Folder;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
@@ -28,6 +31,25 @@ import org.chainmail.wire.transport.UnlessRevoked;
 /** What a witness does, on the threads, connections and disk that it is given. */
 public final class WitnessService implements Gate, AutoCloseable {
   private static final String NO_DIRECTORY = "there is no copy of the authority's directory yet";
+
+  static final String UNLISTED = "this witness is not on the authority's list";
+
+  /**
+   * Who a witness is, and what it knows of the world.
+   *
+   * @param listed the authority's list of witnesses, once that is known
+   * @param diallers gives the one whose connections are served on a thread
+   * @param ownAddress where this process reaches itself
+   */
+  public record Surroundings(
+      Signer signer,
+      Trust trust,
+      DirectoryState directory,
+      Supplier<Optional<List<ListedWitness>>> listed,
+      Function<EventLoop, Dialler> diallers,
+      Supplier<HostAndPort> ownAddress,
+      InstantSource clock,
+      MeterRegistry meters) {}
 
   /** Connects to a witness process, as {@code WebSocketClient.connect} does. */
   public interface Dialler {
@@ -53,43 +75,65 @@ public final class WitnessService implements Gate, AutoCloseable {
   private final ConversationStore store;
   private final DeviceRounds rounds;
   private final OwnerThread partition;
+  private final Standing standing;
   private final BiFunction<Connection, Certificate, FrameHandler> lodgements;
 
   public WitnessService(
       WitnessConfig config,
-      Signer signer,
-      Trust trust,
-      DirectoryState directory,
+      Surroundings around,
       Database database,
       Folder folder,
       BiFunction<Connection, Certificate, FrameHandler> lodgements,
       Threads threads,
-      RandomGenerator random,
-      MeterRegistry meters) {
-    this.directory = directory;
+      RandomGenerator random) {
+    this.directory = around.directory;
     this.threads = threads;
     store = new ConversationStore(database, folder, random);
-    Datings datings =
-        new Datings(store, directory, config, signer, trust, threads.owner.ticker()::nanoTime);
-    PartitionOwner owner = new PartitionOwner(config, store, trust, directory, datings, meters);
-    partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
+    Supplier<Ownership> ownership =
+        new CurrentOwnership(
+            config, around.signer.certificate().subject().name(), directory, around.listed);
+    PartitionOwner owner =
+        new PartitionOwner(
+            around,
+            ownership,
+            store,
+            around.diallers.apply(threads.owner),
+            threads.owner.ticker()::nanoTime);
+    standing = owner.standing;
+    partition = new OwnerThread(owner, threads.owner, threads.disk, failure);
     this.lodgements = lodgements;
-    rounds = new DeviceRounds(config, directory, threads.sockets, threads.busy, meters);
+    Dialler dialler = around.diallers.apply(threads.sockets);
+    rounds =
+        new DeviceRounds(
+            config,
+            directory,
+            ownership,
+            threads.sockets,
+            (address, open) ->
+                dialler.dial(
+                    ownership.get().isOwn(address) ? around.ownAddress.get() : address, open),
+            threads.busy,
+            around.meters);
   }
 
-  /** On the sockets' thread. Links to every partition's owner, this process included. */
-  public void start(List<HostAndPort> owners, Dialler dialler) {
-    partition.watchRevocations();
-    rounds.start(owners, dialler);
+  /** Once it listens. Links to every witness, this process included. */
+  public void start() {
+    partition.start();
+    rounds.start();
   }
 
-  /** Empty while every partition can be reached. */
+  /** Empty while it is level with the other witnesses, and every partition is served. */
   public Optional<String> whyNotReady() {
     if (directory.head().isEmpty()) {
       return Optional.of(NO_DIRECTORY);
     }
-    List<Integer> unlinked = rounds.unlinked();
-    return unlinked.isEmpty() ? Optional.empty() : Optional.of("no link to partitions " + unlinked);
+    return standing
+        .whyNotReady()
+        .or(
+            () ->
+                rounds.reachesAll()
+                    ? Optional.empty()
+                    : Optional.of("it reaches no owner of some conversations"));
   }
 
   /** Completes if the store fails. The witness must then be stopped. */
@@ -124,7 +168,8 @@ public final class WitnessService implements Gate, AutoCloseable {
     return switch (peer.role()) {
       case DEVICE -> rounds.admit(connection, peer);
       case WITNESS ->
-          new UnlessRevoked(peer.id(), directory::isRevoked, partition.serve(connection));
+          new UnlessRevoked(
+              peer.id(), directory::isRevoked, partition.serve(connection, peer.subject()));
       case RELAY ->
           new UnlessRevoked(
               peer.id(),

@@ -2,15 +2,15 @@ package org.chainmail.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -23,14 +23,17 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Statement;
+import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DiskFolder;
 import org.chainmail.storage.RocksDatabase;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.Errand;
@@ -54,26 +57,24 @@ class OwnerThreadTest {
   OwnerThreadTest(@TempDir Path folder) throws IOException {
     database = new RocksDatabase(folder, WitnessTuning.LAYOUT);
     store = new ConversationStore(database, new DiskFolder(folder), new Random(1));
-    WitnessConfig config =
-        new WitnessConfig(
-            folder, new InetSocketAddress(0), Optional.empty(), List.of(), 0, Duration.ZERO, 1);
-    DirectoryState directory = new DirectoryState();
-    PartitionOwner owner =
-        new PartitionOwner(
-            config,
-            store,
+    HostAndPort address = HostAndPort.fromParts("w1", 1);
+    List<ListedWitness> alone = List.of(new ListedWitness("w1", address, ""));
+    Ownership ownership = new Ownership(alone, "w1", Level.NEWEST);
+    WitnessService.Dialler nobody = (_, _) -> new CompletableFuture<>();
+    WitnessService.Surroundings around =
+        new WitnessService.Surroundings(
+            issuer.newIdentity(Role.WITNESS, "w1").signer(),
             issuer.anchor().newTrust(Ed25519.portable()),
-            directory,
-            new Datings(
-                store,
-                directory,
-                config,
-                issuer.newIdentity(Role.WITNESS, "w1").signer(),
-                issuer.anchor().newTrust(Ed25519.portable()),
-                System::nanoTime),
+            new DirectoryState(),
+            () -> Optional.of(alone),
+            _ -> nobody,
+            () -> address,
+            InstantSource.system(),
             new SimpleMeterRegistry());
-    Connection.over(
-        link, new OwnerThread(config, owner, link.eventLoop(), disk::add, failure)::serve);
+    PartitionOwner owner =
+        new PartitionOwner(around, () -> ownership, store, nobody, System::nanoTime);
+    OwnerThread thread = new OwnerThread(owner, link.eventLoop(), disk::add, failure);
+    Connection.over(link, connection -> thread.serve(connection, new UserId("w1")));
   }
 
   @AfterEach

@@ -24,7 +24,8 @@ import org.chainmail.protocol.Warrant;
  * @param knownThrough the highest index that the device has heard of and lacked
  * @param complete whether it has asked the witness since, and has all that the relay would give
  * @param holdIndex of the newest legal hold that the witness has shown, or 0
- * @param unanswered whether it would be complete, but that no witness answered
+ * @param unanswered whether it would be complete, but that no witness answered; or is, though one
+ *     of the two owners did not
  */
 public record WitnessedLosses(
     List<Warrant.LostRemoval> removals,
@@ -79,6 +80,15 @@ public record WitnessedLosses(
 
   public WitnessedLosses completed() {
     return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex, false);
+  }
+
+  public boolean isFromAllOwners() {
+    return complete && !unanswered;
+  }
+
+  /** The device acts on it, and goes on asking. */
+  public boolean isFromOneOwner() {
+    return complete && unanswered;
   }
 
   public WitnessedLosses withoutAnswer() {

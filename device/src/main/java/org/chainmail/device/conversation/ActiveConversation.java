@@ -101,6 +101,7 @@ public final class ActiveConversation
   private @Nullable Grants grants;
   private @Nullable EarlierParts earlierParts;
   private @Nullable Task nextPage;
+  private boolean restsOnOneOwner = true; // Until it has been looked at.
   private boolean receiving;
   private boolean catchingUp;
   private boolean farBehind;
@@ -195,7 +196,11 @@ public final class ActiveConversation
       farBehind = !farBehind;
       state.markChanged();
     }
-    if (outbox != null || grants != null || state.view().keyring().roots().owed()) {
+    restsOnOneOwner = restsOnOneOwner && state.examinations().restsOnOneOwner(state.view());
+    if (outbox != null
+        || grants != null
+        || restsOnOneOwner
+        || state.view().keyring().roots().owed()) {
       examineEarlierParts();
     }
     if (outbox != null) {

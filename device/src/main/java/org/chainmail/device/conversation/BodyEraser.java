@@ -121,7 +121,7 @@ public record BodyEraser(
         part,
         Long.MAX_VALUE,
         answer -> {
-          if (answer.filter(kept -> showsNothingNew(kept, part)).isPresent()) {
+          if (answer.filter(kept -> !kept.isPartial() && showsNothingNew(kept, part)).isPresent()) {
             askWitness(id, parts, then);
           } else {
             then.run();

@@ -139,14 +139,10 @@ final class Witnessing {
     }
     Entry entry = store.entries(id, index, index).getFirst().entry();
     boolean ofMembers = entry.header().kind() == Kind.MEMBERS;
-    heads
-        .rounds()
-        .post(
-            head,
-            ofMembers ? List.of(proof.getEntry()) : List.of(),
-            ofMembers ? List.of() : List.of(proof));
-    heads.kept(
-        subject,
+    heads.keep(
+        head,
+        ofMembers ? List.of(proof.getEntry()) : List.of(),
+        ofMembers ? List.of() : List.of(proof),
         ofMembers ? index - 1 : Long.MAX_VALUE,
         answer -> {
           if (answer.filter(kept -> holds(kept, proof, subject, ofMembers)).isPresent()) {

@@ -1,6 +1,7 @@
 package org.chainmail.device.heads;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -110,10 +111,28 @@ final class Examiner {
   }
 
   /**
-   * The heads in a dossier that other devices of members signed, if every head in it is on this
-   * device's chain. Otherwise none.
+   * The heads in the dossiers that other devices of members signed, if every head in them is on
+   * this device's chain. Otherwise none.
    */
-  List<SignedHead> onDossier(ConversationId conversation, Dossier dossier) {
+  List<SignedHead> onDossiers(ConversationId conversation, List<Dossier> dossiers) {
+    boolean settled = true;
+    for (Dossier dossier : dossiers) {
+      settled &= onDossier(conversation, dossier);
+    }
+    Optional<Chain> chain = chains.chain(conversation);
+    if (!settled || chain.isEmpty()) {
+      return List.of();
+    }
+    return dossiers.stream()
+        .flatMap(dossier -> dossier.getSignedHeadsList().stream())
+        .distinct()
+        .map(encoded -> SignedHead.decode(encoded.toByteArray()))
+        .filter(head -> isVoucher(head, chain.get()))
+        .toList();
+  }
+
+  /** Returns whether all that it shows is on this device's chain. */
+  private boolean onDossier(ConversationId conversation, Dossier dossier) {
     if (dossier.getReceiptsCount() > PostLimits.HEADS || dossier.getSignedHeadsCount() > 2) {
       throw new MalformedException("a dossier is past a limit");
     }
@@ -122,7 +141,7 @@ final class Examiner {
     if (seat.isPresent() && !admitted) {
       Receipt receipt = Receipt.decode(dossier.getSeat().getReceipt().toByteArray());
       onReceipt(receipt, seat.get().index(), false);
-      return List.of();
+      return false;
     }
     boolean unseenAdmission = admitted && seat.get().index() > chains.headIndex(conversation);
     boolean settled = true;
@@ -134,13 +153,7 @@ final class Examiner {
                   || onReceipt(receipt, receipt.head().index(), unseenAdmission));
     }
     Optional<Chain> chain = chains.chain(conversation);
-    if (chain.isEmpty() || exposesFalseRoster(dossier, chain.get()) || !settled) {
-      return List.of();
-    }
-    return dossier.getSignedHeadsList().stream()
-        .map(encoded -> SignedHead.decode(encoded.toByteArray()))
-        .filter(head -> isVoucher(head, chain.get()))
-        .toList();
+    return chain.isPresent() && !exposesFalseRoster(dossier, chain.get()) && settled;
   }
 
   /**
@@ -223,7 +236,21 @@ final class Examiner {
         .toList();
   }
 
-  List<Ruling> rulingsIn(ConversationId conversation, Dossier dossier) {
+  /** Without those that the other owner's make needless. */
+  List<Ruling> rulingsIn(ConversationId conversation, List<Dossier> dossiers) {
+    List<Ruling> merged = new ArrayList<>();
+    for (Dossier dossier : dossiers) {
+      for (Ruling ruling : rulingsIn(conversation, dossier)) {
+        if (merged.stream().noneMatch(each -> each.covers(ruling) && !ruling.completes(each))) {
+          merged.removeIf(ruling::covers);
+          merged.add(ruling);
+        }
+      }
+    }
+    return merged;
+  }
+
+  private List<Ruling> rulingsIn(ConversationId conversation, Dossier dossier) {
     return dossier.getRulingsList().stream()
         .limit(2 * PostLimits.SUCCESSORS + PostLimits.RULINGS)
         .flatMap(

@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,18 +17,25 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Steps;
+import org.chainmail.frames.heads.MergedDatings;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.HeadCode;
 import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.wire.relay.ProvenEntry;
+import org.chainmail.wire.witness.Answer;
 import org.chainmail.wire.witness.Dating;
 import org.chainmail.wire.witness.Dossier;
+import org.chainmail.wire.witness.Report;
+import org.chainmail.wire.witness.RosterProof;
 
 /**
  * A device's head exchange. Through the witness it runs by itself, for every conversation, and
@@ -89,13 +97,19 @@ public final class HeadChecks {
 
   /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
   public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
-    dossier(conversation, Question.HEADS, PATIENCE, _ -> result.accept(confirmation(conversation)));
+    Consumer<Dossier> onEnd =
+        dossier -> {
+          noteIfMissed(dossier.getConversation().isEmpty());
+          result.accept(confirmation(conversation));
+        };
+    rounds.check(
+        conversation, Question.HEADS, steps.within(PATIENCE, Dossier.getDefaultInstance(), onEnd));
   }
 
   /**
    * As {@link #check}, and gives the removals and demotions that the witness holds: on any branch
    * of a fork, and among entries that the relay has lost. Those up to {@code knownThrough} may be
-   * left out. Empty if no witness answers. {@code then} runs in a step.
+   * left out. Empty unless an owner answers that has caught up. {@code then} runs in a step.
    */
   public void removals(
       ConversationId conversation, long knownThrough, Consumer<Optional<List<RosterChange>>> then) {
@@ -104,68 +118,122 @@ public final class HeadChecks {
 
   /** As {@link #removals}, with the rulings. */
   public void kept(ConversationId conversation, long knownThrough, Consumer<Optional<Kept>> then) {
-    new RemovalPages(conversation, knownThrough, then).ask(0);
+    new RemovalPages(conversation, knownThrough, Optional.empty(), then).ask(0);
   }
 
-  /** Gives what the witness recorded at some devices' revocations. It leaves out any unanswered. */
+  /**
+   * Posts a head with these entries, and gives what the first owner to answer then has on its disk.
+   * It waits for as long as an owner is connected.
+   */
+  public void keep(
+      Receipt head,
+      List<ProvenEntry> roster,
+      List<RosterProof> rulings,
+      long knownThrough,
+      Consumer<Optional<Kept>> then) {
+    Report report = Reports.of(head).addAllRoster(roster).addAllRulings(rulings).build();
+    new RemovalPages(head.conversation(), knownThrough, Optional.of(report), then).ask(0);
+  }
+
+  /**
+   * Gives what the witnesses recorded at some devices' revocations. It leaves out any unanswered.
+   */
   public void datings(ConversationId conversation, Set<Hash> revoked, Consumer<List<Dating>> then) {
-    dossier(
+    inquire(
         conversation,
         new Question(OptionalInt.empty(), revoked),
         PATIENCE,
-        dossier -> then.accept(dossier.getDatingsList()));
+        answer -> then.accept(datingsIn(answer)));
+  }
+
+  private static List<Dating> datingsIn(Answer answer) {
+    Map<ByteString, Dating> byDevice = new LinkedHashMap<>();
+    answer.getDossiersList().stream()
+        .flatMap(dossier -> dossier.getDatingsList().stream())
+        .forEach(dating -> byDevice.merge(dating.getDevice(), dating, MergedDatings::of));
+    return byDevice.values().stream()
+        .map(it -> isCurrent(answer) ? it : it.toBuilder().setOpen(true).build())
+        .toList();
+  }
+
+  private static boolean isCurrent(Answer answer) {
+    return !answer.getDossiersList().stream().allMatch(Dossier::getMayLack);
   }
 
   private final class RemovalPages {
     private final ConversationId conversation;
     private final long knownThrough;
+    private final Optional<Report> report;
     private final Consumer<Optional<Kept>> then;
     private final Map<Head, RosterChange> found = new LinkedHashMap<>();
+    private boolean partial;
     private int pages;
 
-    RemovalPages(ConversationId conversation, long knownThrough, Consumer<Optional<Kept>> then) {
+    RemovalPages(
+        ConversationId conversation,
+        long knownThrough,
+        Optional<Report> report,
+        Consumer<Optional<Kept>> then) {
       this.conversation = conversation;
       this.knownThrough = knownThrough;
+      this.report = report;
       this.then = then;
     }
 
     void ask(int from) {
-      dossier(
-          conversation,
-          new Question(OptionalInt.of(from), Set.of()),
-          REMOVALS_PATIENCE,
-          this::take);
+      Question question = new Question(OptionalInt.of(from), Set.of());
+      if (report.isPresent()) {
+        rounds.inquire(conversation, question, report, notingMisses(this::take));
+      } else {
+        inquire(conversation, question, REMOVALS_PATIENCE, this::take);
+      }
     }
 
-    private void take(Dossier dossier) {
-      if (dossier.getConversation().isEmpty()) {
+    private void take(Answer answer) {
+      if (report.isPresent() ? answer.getDossiersCount() == 0 : !isCurrent(answer)) {
         then.accept(Optional.empty());
         return;
       }
-      List<RosterChange> page = examiner.removalsIn(conversation, dossier);
-      page.forEach(change -> found.put(change.head(), change));
-      boolean reachedKnown = !page.isEmpty() && page.getLast().index() <= knownThrough;
-      if (dossier.getRemovalsNext() > 0 && !reachedKnown && ++pages < MOST_REMOVAL_PAGES) {
-        ask(dossier.getRemovalsNext());
+      partial |= answer.getPartial();
+      // Each owner counts its own removals, so the lower count skips none of either's.
+      int next = Integer.MAX_VALUE;
+      for (Dossier dossier : answer.getDossiersList()) {
+        List<RosterChange> page = examiner.removalsIn(conversation, dossier);
+        page.forEach(change -> found.put(change.head(), change));
+        boolean reachedKnown = !page.isEmpty() && page.getLast().index() <= knownThrough;
+        if (dossier.getRemovalsNext() > 0 && !reachedKnown) {
+          next = Math.min(next, dossier.getRemovalsNext());
+        }
+      }
+      if (next < Integer.MAX_VALUE && ++pages < MOST_REMOVAL_PAGES) {
+        ask(next);
       } else {
-        then.accept(
-            Optional.of(
-                new Kept(List.copyOf(found.values()), examiner.rulingsIn(conversation, dossier))));
+        List<Ruling> rulings = examiner.rulingsIn(conversation, answer.getDossiersList());
+        then.accept(Optional.of(new Kept(List.copyOf(found.values()), rulings, partial)));
       }
     }
   }
 
-  private void dossier(
-      ConversationId conversation, Question question, Duration patience, Consumer<Dossier> then) {
-    Consumer<Dossier> onEnd =
-        dossier -> {
-          if (dossier.getConversation().isEmpty()) {
-            witnesses.onMissed();
-          }
-          then.accept(dossier);
-        };
-    rounds.check(
-        conversation, question, steps.within(patience, Dossier.getDefaultInstance(), onEnd));
+  private void inquire(
+      ConversationId conversation, Question question, Duration patience, Consumer<Answer> then) {
+    rounds.inquire(
+        conversation,
+        question,
+        Optional.empty(),
+        steps.within(patience, Answer.getDefaultInstance(), notingMisses(then)));
+  }
+
+  private Consumer<Answer> notingMisses(Consumer<Answer> then) {
+    return answer -> {
+      noteIfMissed(answer.getDossiersCount() == 0);
+      then.accept(answer);
+    };
+  }
+
+  private void noteIfMissed(boolean missed) {
+    if (missed) {
+      witnesses.onMissed();
+    }
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

@@ -5,9 +5,14 @@ import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Kind;
 
-/** What the witness keeps of a conversation so that it outlasts a fork or a restore, checked. */
-public record Kept(List<RosterChange> removals, List<Ruling> rulings) {
-  public static final Kept NOTHING = new Kept(List.of(), List.of());
+/**
+ * What the witnesses keep of a conversation so that it outlasts a fork or a restore, checked.
+ *
+ * @param isPartial whether one of its two owners was silent. That one may have confirmed more while
+ *     it was cut off from the other.
+ */
+public record Kept(List<RosterChange> removals, List<Ruling> rulings, boolean isPartial) {
+  public static final Kept NOTHING = new Kept(List.of(), List.of(), false);
 
   /** Without those that are {@linkplain #byHand by hand}. */
   public List<Ruling> of(Kind kind) {

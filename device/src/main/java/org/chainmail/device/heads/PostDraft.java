@@ -10,6 +10,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Endorsement;
 import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.witness.Inquiry;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
 import org.chainmail.wire.witness.RevokedDevices;
@@ -67,6 +68,12 @@ final class PostDraft {
       post.addLags(Protos.bytes(conversation));
     }
     post.addAsks(Protos.bytes(conversation));
+    items++;
+  }
+
+  void inquire(Inquiry inquiry) {
+    post.addInquiries(inquiry);
+    bytes += inquiry.getSerializedSize();
     items++;
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -222,12 +223,12 @@ final class Reconciler {
     partitions = bulletin.getPartitions();
     busy = bulletin.getBusy();
     inTurn = true;
-    List<Integer> unreachable = bulletin.getUnreachableList();
+    Set<Integer> unreachable = ImmutableSet.copyOf(bulletin.getUnreachableList());
     reachable = partition -> !unreachable.contains(partition);
     if (bulletin.getListedCount() > 0) {
-      Predicate<ConversationId> listed = id -> bulletin.getListedList().contains(partitionOf(id));
+      Set<Integer> listed = ImmutableSet.copyOf(bulletin.getListedList());
       Stream.concat(List.copyOf(open.keySet()).stream(), chains.conversations().stream())
-          .filter(listed)
+          .filter(id -> listed.contains(partitionOf(id)))
           .forEach(this::noteIfUnlisted);
     }
     if (bulletin.getBookmarksCount() > 0) {

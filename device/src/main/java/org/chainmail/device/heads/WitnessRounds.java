@@ -31,7 +31,7 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
-import org.chainmail.wire.relay.ProvenEntry;
+import org.chainmail.wire.witness.Answer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
@@ -39,7 +39,6 @@ import org.chainmail.wire.witness.Pledge;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
-import org.chainmail.wire.witness.RosterProof;
 
 /** A device's side of the rounds with the witness: it reads each bulletin and answers it. */
 public final class WitnessRounds
@@ -50,6 +49,9 @@ public final class WitnessRounds
   /** Shorter than a round, so a device that waits this long is heard no later than in its turn. */
   private static final long CROWD_MILLIS = 4000;
 
+  /** How long a change waits on a silent connection before another witness is dialled. */
+  private static final long DOUBT_MILLIS = 2000;
+
   private final Steps steps;
   private final KnownWitnesses witnesses;
   private final Signer self;
@@ -59,10 +61,12 @@ public final class WitnessRounds
   private final Confirmations confirmations;
   private final Reconciler reconciler;
   private final DossierAsks asks = new DossierAsks();
+  private final Inquiries inquiries;
   private final Connector<Bulletin> connector;
   private final Pledges pledges;
   private final Task poster;
   private final Task silence;
+  private final Task doubt;
   private final Set<ConversationId> borrowing = new HashSet<>();
   private final Deque<Report> borrowed = new ArrayDeque<>(0);
 
@@ -89,10 +93,12 @@ public final class WitnessRounds
     this.examiner = examiner;
     this.confirmations = confirmations;
     reconciler = new Reconciler(chains, self.certificate().subject(), this, steps::chance);
+    inquiries = new Inquiries(chains, asks);
     connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
     pledges = new Pledges(steps, this::postPledges);
     poster = steps.task(() -> guarded(this::post));
     silence = steps.task(this::checkSilence);
+    doubt = steps.task(this::seekAnother);
   }
 
   public void followRolesIn(KnownDecrees decrees) {
@@ -158,11 +164,29 @@ public final class WitnessRounds
     hurry();
   }
 
-  /** Posts a head with these, ahead of any later ask, if a witness is there. */
-  public void post(Receipt head, List<ProvenEntry> roster, List<RosterProof> rulings) {
-    if (!connector.isUnreachable() && borrowed.size() < PostLimits.ITEMS) {
-      borrowed.add(Reports.of(head).addAllRoster(roster).addAllRulings(rulings).build());
-      hurry();
+  /** The answer has no dossier if no owner can be reached. It covers the report. */
+  void inquire(
+      ConversationId conversation,
+      Question question,
+      Optional<Report> report,
+      Consumer<Answer> then) {
+    if (connector.isUnreachable()) {
+      then.accept(Answer.getDefaultInstance());
+      return;
+    }
+    reconciler.promote(conversation);
+    hurry();
+    inquiries.add(conversation, question, report, then);
+    if (report.isPresent()) { // Readers come in crowds, which must not all dial at once.
+      doubt.in(DOUBT_MILLIS);
+    }
+  }
+
+  /** A witness that has lost its power closes no connection. */
+  private void seekAnother() {
+    if (briefed && !inquiries.isEmpty()) {
+      connector.seekAnother();
+      connector.dialIfDue();
     }
   }
 
@@ -260,6 +284,9 @@ public final class WitnessRounds
 
   @Override
   public void onConnected(long handshakeMillis) {
+    if (briefed) {
+      onDisconnected();
+    }
     hurried = false;
     heard = false;
     silence.in(SILENCE_MILLIS);
@@ -300,10 +327,13 @@ public final class WitnessRounds
     announcedBacklog = 0;
     reconciler.onDisconnected();
     asks.abandonAll();
+    inquiries.onDisconnected();
   }
 
   @Override
   public void onFrame(Bulletin bulletin) {
+    doubt.cancel();
+    connector.stopSeeking();
     heard = true;
     guarded(() -> onBulletin(bulletin));
   }
@@ -351,6 +381,12 @@ public final class WitnessRounds
     }
     reconciler.onBulletin(bulletin);
     bulletin.getDossiersList().forEach(this::onDossier);
+    inquiries.onBulletin(bulletin);
+    bulletin
+        .getAnswersList()
+        .forEach(
+            answer ->
+                inquiries.take(answer.getNumber()).ifPresent(inquiry -> onAnswer(inquiry, answer)));
     if (bulletin.getListedCount() + bulletin.getResumedCount() > 0
         || bulletin.getUnreachableCount() > 0) {
       asks.abandonSent(conversation -> reconciler.wasCutOff(conversation, bulletin));
@@ -370,17 +406,36 @@ public final class WitnessRounds
     asks.take(conversation)
         .ifPresent(
             ask ->
-                examiner.proveOldHeads(
-                    conversation,
-                    dossier,
-                    () -> guarded(() -> examine(conversation, dossier, ask))));
+                examine(conversation, List.of(dossier), ask.sentMillis, () -> ask.answer(dossier)));
   }
 
-  private void examine(ConversationId conversation, Dossier dossier, DossierAsks.Ask ask) {
-    try {
+  private void onAnswer(Inquiries.Open inquiry, Answer answer) {
+    ByteString asked = Protos.bytes(inquiry.conversation);
+    if (answer.getDossiersCount() > 2
+        || !answer.getDossiersList().stream().allMatch(it -> it.getConversation().equals(asked))) {
+      inquiry.then.accept(Answer.getDefaultInstance());
+      throw new MalformedException("an answer does not fit its inquiry");
+    }
+    examine(
+        inquiry.conversation,
+        answer.getDossiersList(),
+        inquiry.sentMillis,
+        () -> inquiry.then.accept(answer));
+  }
 
-      List<SignedHead> vouchers = examiner.onDossier(conversation, dossier);
-      if (vouchers.isEmpty()) {
+  private void examine(
+      ConversationId conversation, List<Dossier> dossiers, long askedMillis, Runnable then) {
+    Countdown.forEach(
+        dossiers,
+        (dossier, done) -> examiner.proveOldHeads(conversation, dossier, done),
+        () -> guarded(() -> judge(conversation, dossiers, askedMillis, then)));
+  }
+
+  private void judge(
+      ConversationId conversation, List<Dossier> dossiers, long askedMillis, Runnable then) {
+    try {
+      List<SignedHead> vouchers = examiner.onDossiers(conversation, dossiers);
+      if (vouchers.isEmpty() && !dossiers.isEmpty()) {
         confirmations.withdraw(conversation);
       }
       // A roster that is verified only later has not been held against this dossier.
@@ -390,12 +445,12 @@ public final class WitnessRounds
         chains.corroborated(head);
         // The answer is only as fresh as the question.
         if (judged) {
-          confirmations.put(head, head.head().index(), ask.sentMillis);
+          confirmations.put(head, head.head().index(), askedMillis);
         }
       }
     } finally {
       reconciler.lookAgain(conversation);
-      ask.answer(dossier);
+      then.run();
     }
   }
 
@@ -406,7 +461,7 @@ public final class WitnessRounds
 
   @Override
   public boolean isAskedAbout(ConversationId conversation) {
-    return asks.concerns(conversation);
+    return asks.concerns(conversation) || inquiries.concern(conversation);
   }
 
   @Override
@@ -444,6 +499,7 @@ public final class WitnessRounds
     long nowMillis = steps.nowMillis();
 
     PostDraft draft = new PostDraft();
+    boolean inquired = inquiries.fill(draft, nowMillis);
     while (!borrowed.isEmpty() && draft.hasRoom()) {
       draft.report(borrowed.remove());
     }
@@ -455,7 +511,7 @@ public final class WitnessRounds
       connector.send(draft.sign(self, backlog, steps.wallMillis()).toByteArray());
       nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
     }
-    if (!fitted) {
+    if (!fitted || !inquired) {
       postSoon();
     }
     announcedBacklog = backlog;

@@ -116,7 +116,7 @@ public final class LostOrders {
           foundings.isEmpty() ? part : foundings.getLast().header().conversation(),
           Long.MAX_VALUE,
           answer -> {
-            answered &= answer.isPresent();
+            answered &= answer.isPresent() && !answer.get().isPartial();
             Kept kept = answer.orElse(Kept.NOTHING);
             Countdown.forEach(
                 kept.of(Kind.ERASE).stream()

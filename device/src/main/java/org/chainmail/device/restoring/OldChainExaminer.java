@@ -2,7 +2,12 @@ package org.chainmail.device.restoring;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
@@ -16,6 +21,8 @@ import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.joining.RosterCheck;
 import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.ConversationId;
@@ -27,6 +34,7 @@ import org.chainmail.protocol.Kind;
  */
 final class OldChainExaminer {
   private static final long RETRY_MILLIS = 1000;
+  private static final long LONGEST_RETRY_MILLIS = 16_000;
 
   private final ActiveConversations conversations;
   private final Steps steps;
@@ -35,6 +43,9 @@ final class OldChainExaminer {
 
   /** For each that is being examined, the conversations that wait for it. */
   private final SetMultimap<ConversationId, ConversationId> waiting = LinkedHashMultimap.create();
+
+  private final Map<ConversationId, Backoff> retries = new HashMap<>(0);
+  private final Set<ConversationId> pausing = new HashSet<>(0);
 
   OldChainExaminer(
       ActiveConversations conversations, Steps steps, DeviceStore store, HeadChecks heads) {
@@ -69,17 +80,40 @@ final class OldChainExaminer {
   void examine(ConversationId old, ConversationId waiter) {
     boolean begun = waiting.containsKey(old);
     waiting.put(old, waiter);
+    Backoff retry = retries.get(old);
     if (!begun) {
       long held = conversations.get(old).state.view().head().index();
       heads.kept(old, held, shown -> onWitnessed(old, shown));
+    } else if (retry != null && pausing.contains(old)) {
+      releaseWhenDue(old, retry);
     }
+  }
+
+  private void retryLater(ConversationId id) {
+    Backoff retry =
+        retries.computeIfAbsent(
+            id,
+            _ -> new Backoff(steps.task(() -> release(id)), RETRY_MILLIS, LONGEST_RETRY_MILLIS));
+    retry.fail();
+    pausing.add(id);
+    releaseWhenDue(id, retry);
+  }
+
+  private void releaseWhenDue(ConversationId id, Backoff retry) {
+    if (List.copyOf(waiting.get(id)).stream()
+        .filter(conversations::isActive)
+        .anyMatch(
+            waiter -> conversations.get(waiter).outboxInUse().filter(Outbox::isBusy).isPresent())) {
+      retry.shorten(RETRY_MILLIS);
+    }
+    var _ = retry.isReady();
   }
 
   private void onWitnessed(ConversationId id, Optional<Kept> shown) {
     boolean unanswered = shown.isEmpty() && heads.hasWitness();
     if (unanswered
         && (WitnessedLosses.of(id, store).unanswered() || KnownSuccessor.of(id, store).isOpen())) {
-      steps.task(() -> release(id)).in(steps.jittered(RETRY_MILLIS));
+      retryLater(id);
       return;
     }
     ActiveConversation old = conversations.get(id);
@@ -90,6 +124,11 @@ final class OldChainExaminer {
             .plus(kept.removals(), old.state.view().head().index())
             .withHoldAt(kept.holdIndex());
     losses.save(id, store);
+    if (kept.isPartial() && losses.isFromOneOwner()) {
+      retryLater(id);
+      return;
+    }
+    retries.remove(id);
     long ticket = old.gap.refresh();
     old.waiters.until(
         () -> {
@@ -98,7 +137,7 @@ final class OldChainExaminer {
             return false;
           }
           // In the next step, since a successor reads the old view from the store.
-          steps.task(() -> complete(id, losses.knownThrough(), unanswered)).in(0);
+          steps.task(() -> complete(id, losses.knownThrough(), unanswered, kept)).in(0);
           return true;
         });
   }
@@ -114,15 +153,17 @@ final class OldChainExaminer {
     }
   }
 
-  private void complete(ConversationId id, long askedThrough, boolean unanswered) {
+  private void complete(ConversationId id, long askedThrough, boolean unanswered, Kept kept) {
     WitnessedLosses losses = WitnessedLosses.of(id, store);
     if (losses.knownThrough() == askedThrough) {
-      (unanswered ? losses.withoutAnswer() : losses.completed()).save(id, store);
+      WitnessedLosses known = unanswered ? losses : losses.completed();
+      (unanswered || kept.isPartial() ? known.withoutAnswer() : known).save(id, store);
     }
     release(id);
   }
 
   private void release(ConversationId id) {
+    pausing.remove(id);
     waiting.removeAll(id).forEach(waiter -> conversations.review(waiter).state.markChanged());
   }
 }

@@ -170,6 +170,10 @@ final class Simulation {
     if (themes.contains(Theme.UPGRADE)) {
       Upgrade.begin(site, world.dice().split());
     }
+    Relistings relistings = new Relistings(site);
+    if (witnessed) {
+      relistings.begin();
+    }
     if (relay == Relay.LYING) {
       liar.begin();
     }
@@ -184,6 +188,7 @@ final class Simulation {
     }
     liar.end();
     shift.calmDown();
+    relistings.end();
     mishaps.heal();
     world.record(new Observation.Healed(world.millis(), recovery.toMillis(), BOUND.toMillis()));
     // Traffic can starve a sender, but it also hides a lost push.

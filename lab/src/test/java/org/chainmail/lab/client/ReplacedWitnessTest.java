@@ -51,7 +51,7 @@ class ReplacedWitnessTest {
 
     Server authority = cluster.authorityServer();
     String listing = Files.readString(authority.config());
-    restart(authority, listing.replace("\"%s\"".formatted(keys.witnesses().getFirst()), ""));
+    restart(authority, listing.replace("{ name = \"w1\"", "#"));
     saved(removal);
 
     restart(authority, listing);

@@ -15,7 +15,6 @@ import org.chainmail.client.Device;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.faults.Disks;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.MethodOrderer;
@@ -51,16 +50,15 @@ class WitnessTroubleTest {
     assertThat(witness.dataDir().resolve("heads.damaged-1")).doesNotExist();
   }
 
-  /** A witness that answers too slowly is left. */
   @Test
   @Order(2)
-  @KnownIssue(failsAt = "what a witness that is off the list answers", atTimes = true)
   void aDeviceLeavesOneThatIsOffTheListThoughItStillAnswers() throws IOException {
     Credentials keys = hospital.enrol("ann");
     Server authority = hospital.cluster().authorityServer();
     String listing = Files.readString(authority.config());
     try {
-      restart(authority, listing.replace("\"%s\"".formatted(keys.witnesses().getFirst()), ""));
+      restart(authority, listing.replace("{ name = \"w1\"", "#"));
+      eventually(() -> witness().whyNotReady().orElse("").contains("not on the authority's list"));
       Device ann = hospital.open(keys, new MemoryStore());
       Conversation ward = get(ann.create("Ward 7", List.of()));
       saved(ward.send("good morning"));

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.chainmail.authority.Authority;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
@@ -28,6 +29,7 @@ import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SignIn;
@@ -36,8 +38,10 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.witness.Ownership;
 import org.chainmail.witness.Witness;
 import org.chainmail.witness.WitnessConfig;
 
@@ -176,13 +180,28 @@ public final class CompromisedHospital implements AutoCloseable {
             folder.resolve(dataFolder),
             Transport.address(address.getHost(), address.getPort()),
             Optional.empty(),
-            witnessAddresses,
-            partition,
+            List.of(),
+            0,
             round,
             WitnessConfig.DEFAULT_MAX_DEVICES);
     Identity identity = authority.newIdentity(Role.WITNESS, "w" + partition);
+    Optional<List<ListedWitness>> listed = Optional.of(listedWitnesses());
     witnesses.put(
-        partition, new Witness(config, identity, authority.directory(), new SimpleMeterRegistry()));
+        partition,
+        new Witness(
+            config, identity, authority.directory(), () -> listed, new SimpleMeterRegistry()));
+  }
+
+  private List<ListedWitness> listedWitnesses() {
+    return IntStream.range(0, witnessAddresses.size())
+        .mapToObj(at -> new ListedWitness("w" + at, witnessAddresses.get(at), ""))
+        .toList();
+  }
+
+  /** Their numbers. The one that normally serves it comes first. */
+  public List<Integer> ownersOf(ConversationId conversation) {
+    return new Ownership(listedWitnesses(), "", authority.directory().level())
+        .ownersOf(conversation.shard()).stream().map(listedWitnesses()::indexOf).toList();
   }
 
   public void stopWitness(int partition) {

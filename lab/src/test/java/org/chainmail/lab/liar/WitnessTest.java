@@ -86,7 +86,7 @@ class WitnessTest extends Story {
     bob.suspend();
     relay.withhold(ward, bob.user());
     handOver(alice, say(alice, "stop dose").index());
-    restartOwner("witness-" + owner());
+    restartOwners("witness-");
     bob.resume();
 
     awaitState(Status.State.BEHIND, bob);
@@ -97,11 +97,11 @@ class WitnessTest extends Story {
     Device tablet = hospital.device("alice");
     awaitTexts(tablet, "good morning");
     tablet.suspend();
-    forkWhileTheOwnerIsDown();
+    forkWhileTheOwnersAreDown();
     awaitEvidence(alice, bob);
     alice.suspend();
     bob.suspend();
-    restartOwner("witness-" + owner());
+    restartOwners("witness-");
     tablet.resume();
 
     awaitEvidence(tablet);
@@ -112,10 +112,10 @@ class WitnessTest extends Story {
     Device tablet = hospital.device("alice");
     awaitTexts(tablet, "good morning");
     tablet.suspend();
-    forkWhileTheOwnerIsDown();
+    forkWhileTheOwnersAreDown();
     awaitEvidence(alice, bob);
     bob.suspend();
-    restartOwner("emptied");
+    restartOwners("emptied-");
     tablet.resume();
 
     awaitEvidence(tablet);
@@ -127,7 +127,7 @@ class WitnessTest extends Story {
     carol.suspend();
     relay.keepInTheDark(carol.user());
     awaitConfirmed(alice, saved(in(alice).add(carol.user())).index());
-    restartOwner("emptied");
+    restartOwners("emptied-");
     carol.resume();
 
     awaitState(Status.State.BEHIND, carol);
@@ -144,12 +144,12 @@ class WitnessTest extends Story {
     assertThat(status(bob).state()).isEqualTo(Status.State.UNCONFIRMED);
   }
 
-  private void forkWhileTheOwnerIsDown() throws IOException {
-    hospital.stopWitness(owner());
+  private void forkWhileTheOwnersAreDown() throws IOException {
+    hospital.ownersOf(ward).forEach(hospital::stopWitness);
     relay.fork(ward, bob.user());
     say(alice, "stop dose");
     say(bob, "give dose");
-    hospital.startWitness(owner(), "witness-" + owner());
+    startOwners("witness-");
   }
 
   private void handOver(Device device, long index) {
@@ -158,12 +158,18 @@ class WitnessTest extends Story {
     device.suspend();
   }
 
-  private void restartOwner(String dataFolder) throws IOException {
-    hospital.stopWitness(owner());
-    hospital.startWitness(owner(), dataFolder);
+  private void restartOwners(String folderPrefix) throws IOException {
+    hospital.ownersOf(ward).forEach(hospital::stopWitness);
+    startOwners(folderPrefix);
+  }
+
+  private void startOwners(String folderPrefix) throws IOException {
+    for (int owner : hospital.ownersOf(ward)) {
+      hospital.startWitness(owner, folderPrefix + owner);
+    }
   }
 
   private int owner() {
-    return ward.shard() % WITNESSES;
+    return hospital.ownersOf(ward).getFirst();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Outcome;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,13 +13,15 @@ import org.junit.jupiter.api.Test;
 /** After a backup the nurse is removed. A second witness is then added, and owns the ward. */
 class AddedWitnessTest extends DisasterWard {
   private List<Long> backup;
+  private SimulatedWitness first;
 
   @BeforeEach
   void removeTheNurseUnderOneWitness() {
     assertThat(site.witnesses()).hasSize(2);
     site.witnesses().forEach(witness -> witness.machine().kill());
     site.witnesses().forEach(witness -> witness.machine().disk().wipe());
-    runWith(List.of(site.witnesses().get(1 - ward.shard() % 2)));
+    first = site.ownersOf(ward).getLast();
+    runWith(List.of(first));
     backup = relay.backUp();
     suspend(doctor, nurse);
     assertThat(outcomeOf(sister, new Control.Members(List.of(nurse.user()), List.of())))
@@ -36,7 +37,6 @@ class AddedWitnessTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the successor's members")
   void theFirstWitnessDoesIfNoSuchDeviceRuns() {
     suspend(sister);
     runWith(site.witnesses());
@@ -44,10 +44,31 @@ class AddedWitnessTest extends DisasterWard {
     assertTheRemovalOutlastsARestore();
   }
 
+  @Test
+  void theNewOneKeepsItOnceTheFirstHasGone() {
+    suspend(sister);
+    runWith(site.witnesses());
+    first.machine().kill();
+    runWith(List.of(site.ownersOf(ward).getFirst()));
+
+    assertTheRemovalOutlastsARestore();
+  }
+
+  @Test
+  void oneThatIsReplacedInOneStepHandsOverAndThenSaysSo() {
+    suspend(sister);
+    runWith(site.witnesses().stream().filter(it -> !it.equals(first)).toList());
+    assertThat(first.whyNotReady().orElseThrow()).contains("nothing left to hand over");
+    first.machine().kill();
+
+    assertTheRemovalOutlastsARestore();
+  }
+
   private void runWith(List<SimulatedWitness> witnesses) {
+    site.listWitnesses(witnesses);
     for (SimulatedWitness witness : witnesses) {
       witness.machine().kill();
-      witness.listAmong(witnesses);
+
       witness.start();
     }
     world.runFor(Duration.ofMinutes(1));

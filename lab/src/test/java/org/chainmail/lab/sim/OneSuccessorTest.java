@@ -81,13 +81,36 @@ class OneSuccessorTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "the conversations that take messages")
   void norDoesItSplitIfTheWitnessHasLostThatFoundingToo() {
+    writeInBothAfter(this::wipeWitnesses);
+
+    assertThat(outcomes).hasSize(2);
+    assertThat(outcomes)
+        .filteredOn(Outcome.Saved.class::isInstance)
+        .map(saved -> ((Outcome.Saved) saved).receipt().conversation())
+        .as("the conversations that take messages")
+        .containsOnly(newestOn(doctor));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norIfOneOfItsTwoOwnersHas(int owner) {
+    writeInBothAfter(() -> wipe(site.ownersOf(ward).get(owner)));
+
+    assertThat(partsOn(doctor)).containsExactly(ward);
+    assertThat(outcomes)
+        .hasSize(2)
+        .contains(new Outcome.Refused(Refusal.CONTINUED))
+        .hasAtLeastOneElementOfType(Outcome.Saved.class);
+  }
+
+  private void writeInBothAfter(Runnable loss) {
     List<Long> backup = relay.backUp();
     suspend(doctor, nurse);
     foundCitingTheWard(sister);
     ConversationId byHand =
         sister.recorder().heardOf().stream().filter(id -> !id.equals(ward)).findAny().orElseThrow();
     switchOff(sister);
-    wipeWitnesses();
+    loss.run();
     restore(backup);
     wake(doctor, nurse);
     post(doctor, Content.of("we go on"));
@@ -98,13 +121,6 @@ class OneSuccessorTest extends DisasterWard {
     post(sister, byHand, Content.of("give dose"), PATIENT);
     post(doctor, Content.of("stop dose"));
     world.runFor(Duration.ofMinutes(1));
-
-    assertThat(outcomes).hasSize(2);
-    assertThat(outcomes)
-        .filteredOn(Outcome.Saved.class::isInstance)
-        .map(saved -> ((Outcome.Saved) saved).receipt().conversation())
-        .as("the conversations that take messages")
-        .containsOnly(newestOn(doctor));
   }
 
   @Test

@@ -15,6 +15,8 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether sends come to an end after a restore, and soon. Nobody lies. */
 class SendingAfterRestoreTest extends DisasterWard {
@@ -158,9 +160,19 @@ class SendingAfterRestoreTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "a send while the witness is down")
   void norDoesOneInWhichOnlyOneColleagueHasWritten() {
+    assertANewDeviceSendsAfterOneColleague(site.witnesses());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneOfItsTwoOwnersIsEnoughForThat(int down) {
+    assertANewDeviceSendsAfterOneColleague(List.of(site.ownersOf(ward).get(down)));
+  }
+
+  private void assertANewDeviceSendsAfterOneColleague(List<SimulatedWitness> down) {
     goOnFrom(relay.backUp());
     world.runFor(Duration.ofMinutes(10));
-    site.witnesses().forEach(witness -> witness.machine().kill());
+    down.forEach(witness -> witness.machine().kill());
     SimulatedDevice tablet = enrol("nurse");
     settle();
     assertThat(wordsOn(tablet)).containsExactly("we go on");

@@ -128,11 +128,13 @@ class SimulatedWard {
   }
 
   void wipeWitnesses() {
-    for (SimulatedWitness witness : site.witnesses()) {
-      witness.machine().kill();
-      witness.machine().disk().wipe();
-      witness.start();
-    }
+    site.witnesses().forEach(SimulatedWard::wipe);
+  }
+
+  static void wipe(SimulatedWitness witness) {
+    witness.machine().kill();
+    witness.machine().disk().wipe();
+    witness.start();
   }
 
   static void switchOff(SimulatedDevice... devices) {

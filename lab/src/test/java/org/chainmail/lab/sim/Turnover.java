@@ -18,7 +18,6 @@ import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,7 @@ final class Turnover extends SimulatedWard {
   private int keepers;
 
   Turnover(long seed) {
-    super(seed, Level.ONE);
+    super(seed);
     site.openDesk();
   }
 

@@ -13,6 +13,8 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore must not undo is done only once the witness keeps it. */
 class WitnessedChangesTest extends DisasterWard {
@@ -68,16 +70,26 @@ class WitnessedChangesTest extends DisasterWard {
     assertThat(summaryOn(sister, newestOn(sister)).members()).doesNotContainKey(nurse.user());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoesOneThatWasMadeWhileAnOwnerWasDown(int owner) {
+    assertARemovalOutlastsARestore(List.of(site.ownersOf(ward).get(owner)));
+  }
+
   @Test
   @KnownIssue(failsAt = "what the removed member reads")
   void soDoesOneThatWasInForceButNeverReachedAWitness() {
+    assertARemovalOutlastsARestore(site.witnesses());
+  }
+
+  private void assertARemovalOutlastsARestore(List<SimulatedWitness> down) {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
-    site.witnesses().forEach(witness -> witness.machine().kill());
+    down.forEach(witness -> witness.machine().kill());
     outcomeOf(doctor, new Control.Members(List.of(nurse.user()), List.of()));
     assertThat(summaryOn(doctor, ward).members()).doesNotContainKey(nurse.user());
     doctor.machine().kill();
-    site.witnesses().forEach(SimulatedWitness::start);
+    down.forEach(SimulatedWitness::start);
     restore(backup);
     wake(sister, nurse);
 

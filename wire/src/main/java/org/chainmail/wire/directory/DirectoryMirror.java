@@ -9,7 +9,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
-import org.chainmail.frames.Addresses;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
@@ -64,7 +62,7 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryMirror.class);
   private static final String HEAD_FILE = "revocation-head";
-  private static final String WITNESSES_FILE = "witnesses";
+
   private static final int USES_PER_REQUEST = 20_000;
   private static final int HAND_BACK_BYTES = 256 << 10;
   private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
@@ -82,6 +80,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final EventLoopGroup group;
   private final WebSocketClient client;
   private final DirectoryLog log;
+  private final WitnessList witnesses;
 
   /** Another than the one that is served, while that is a branch that has been given up. */
   private DirectoryState filling = directory;
@@ -90,8 +89,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private volatile List<HostAndPort> followed;
   private volatile boolean lacksRevocations;
   private volatile boolean turnedAway;
-  private volatile List<String> witnesses = List.of();
-  private volatile boolean knowsWitnesses;
+
   private volatile @Nullable String trouble = "it has not been reached yet";
 
   private DirectoryMirror(
@@ -103,6 +101,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.followed = this.authority;
     this.onRevoked = onRevoked;
     this.log = openLog();
+    this.witnesses = new WitnessList(folder);
     this.group = Transport.newGroup("directory-link", 1);
     this.client = new WebSocketClient(group, identity.anchor(), ServerRole.AUTHORITY);
   }
@@ -131,7 +130,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
       throws IOException {
     DirectoryMirror mirror = new DirectoryMirror(identity, folder, authority, onRevoked);
     mirror.loadHead();
-    mirror.loadWitnesses();
+    mirror.witnesses.load();
     mirror.follower.start();
     return mirror;
   }
@@ -180,12 +179,17 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   /** As the authority last listed them. */
   public List<HostAndPort> witnesses() {
-    return witnesses.stream().map(Addresses::parse).toList();
+    return witnesses.get().orElse(List.of()).stream().map(ListedWitness::address).toList();
+  }
+
+  /** The same, with any names and zones. Empty until the list is known. */
+  public Optional<List<ListedWitness>> listedWitnesses() {
+    return witnesses.get();
   }
 
   /** False until the authority's list has been stored, since an empty one would mean none. */
   public boolean knowsWitnesses() {
-    return knowsWitnesses;
+    return witnesses.get().isPresent();
   }
 
   @Override
@@ -253,7 +257,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
         continue;
       }
       take(feed);
-      keepWitnesses(feed.getWitnessesList());
+      witnesses.keep(feed);
       knownHead = feed.getRevocationHead();
       report(null);
       renewTlsIfDue(link);
@@ -369,38 +373,6 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     if (Files.exists(file)) {
       try {
         adopt(PrivateFiles.read(file, "revocation head", Decoder::blob));
-      } catch (IOException | MalformedException e) {
-        LOG.warn("Waiting for the authority, because {}", e.getMessage());
-      }
-    }
-  }
-
-  private void keepWitnesses(List<String> listed) throws IOException {
-    if (!knowsWitnesses || !listed.equals(witnesses)) {
-      Encoder out =
-          new Encoder()
-              .version()
-              .list(listed, (address, o) -> o.blob(address.getBytes(StandardCharsets.UTF_8)));
-      PrivateFiles.write(folder.resolve(WITNESSES_FILE), out.toBytes());
-      witnesses = listed;
-      knowsWitnesses = true;
-    }
-  }
-
-  private void loadWitnesses() {
-    Path file = folder.resolve(WITNESSES_FILE);
-    if (Files.exists(file)) {
-      try {
-        witnesses =
-            PrivateFiles.read(
-                file,
-                "list of witnesses",
-                in ->
-                    in.list(
-                        d ->
-                            Addresses.parse(new String(d.blob(), StandardCharsets.UTF_8))
-                                .toString()));
-        knowsWitnesses = true;
       } catch (IOException | MalformedException e) {
         LOG.warn("Waiting for the authority, because {}", e.getMessage());
       }

@@ -46,6 +46,7 @@ import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 
@@ -68,6 +69,7 @@ public final class SimulatedAuthority {
   private final NavigableMap<Long, Optional<UserId>> keeperSince =
       new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.empty()));
   private long lastSignIn;
+  private List<ListedWitness> witnesses = List.of();
 
   /** Every device checks the same signatures, and once is enough to know the answer. */
   private final Map<Hash, Boolean> checked = new HashMap<>();
@@ -140,6 +142,14 @@ public final class SimulatedAuthority {
       publish(
           DirectoryChange.newBuilder().addRevocations(Protos.bytes(level.signedBy(key).encode())));
     }
+  }
+
+  void listWitnesses(List<ListedWitness> listed) {
+    witnesses = listed;
+  }
+
+  List<ListedWitness> witnesses() {
+    return witnesses;
   }
 
   public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
@@ -264,6 +274,7 @@ public final class SimulatedAuthority {
     private Consumer<Certificate> onCertified = _ -> {};
     private final Map<Hash, Long> heardAtMillis = new HashMap<>();
     private int applied;
+    private Optional<List<ListedWitness>> listed = Optional.empty();
 
     private Mirror(Machine server) {
       this.server = server;
@@ -278,7 +289,12 @@ public final class SimulatedAuthority {
       thread.execute(() -> poll(thread, onRevocation));
     }
 
+    Optional<List<ListedWitness>> listedWitnesses() {
+      return listed;
+    }
+
     private void poll(SimulatedThread thread, Runnable onRevocation) {
+      listed = machine.reaches(server) ? Optional.of(witnesses) : listed;
       if (applied < changes.size() && machine.reaches(server)) {
         List<Change> news = changes.subList(applied, changes.size());
         applied = changes.size();

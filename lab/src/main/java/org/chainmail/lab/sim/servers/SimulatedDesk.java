@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim.servers;
 
+import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Optional;
@@ -62,6 +63,11 @@ final class SimulatedDesk implements Gate {
       case REVOCATIONS_FROM ->
           reply.setRevocationList(
               Protos.revocationList(authority.revocationsFrom(request.getRevocationsFrom())));
+      case DIRECTIONS ->
+          reply.setEnrolled(
+              Enrolled.newBuilder()
+                  .addAllWitnesses(
+                      Lists.transform(authority.witnesses(), it -> it.address().toString())));
       case WAKE, KEEP_HEADS -> reply.setDone(true);
       case HAND_OVER -> handOver(Handover.Request.decode(request.getHandOver().toByteArray()));
       case REDEEM -> {

@@ -1,10 +1,14 @@
 package org.chainmail.lab.sim.servers;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
+import org.chainmail.witness.Ownership;
 
 /** A hospital's servers. */
 public record SimulatedServers(
@@ -28,14 +32,36 @@ public record SimulatedServers(
     int gateways = dice.nextBoolean() ? 0 : dice.between(1, 3);
     SimulatedRelay relay =
         SimulatedRelay.of(authority, network, dice.between(1, 3), dice.between(3, 4), gateways);
-    List<SimulatedWitness> witnesses = SimulatedWitness.of(authority, network, dice.between(1, 2));
-    relay.tellOf(witnesses);
+    List<SimulatedWitness> witnesses = new ArrayList<>();
+    SimulatedServers site = new SimulatedServers(world, network, authority, relay, witnesses);
+    IntStream.range(0, dice.between(1, 2)).forEach(_ -> site.addWitness());
+    site.listWitnesses(witnesses);
     relay.nodes().forEach(SimulatedNode::start);
     witnesses.forEach(SimulatedWitness::start);
     if (!dice.oneIn(4)) {
       SimulatedDesk.open(authority, network);
     }
-    return new SimulatedServers(world, network, authority, relay, witnesses);
+    return site;
+  }
+
+  /** It does not run yet, and is not listed. */
+  public SimulatedWitness addWitness() {
+    witnesses.add(new SimulatedWitness(authority, network, "w" + (witnesses.size() + 1)));
+    return witnesses.getLast();
+  }
+
+  /** As an operator changes the authority's list. Each witness hears of it a little later. */
+  public void listWitnesses(List<SimulatedWitness> listed) {
+    authority.listWitnesses(listed.stream().map(SimulatedWitness::listing).toList());
+    relay.tellOf(listed);
+  }
+
+  /** The one that normally serves it comes first. */
+  public List<SimulatedWitness> ownersOf(ConversationId conversation) {
+    return new Ownership(authority.witnesses(), "", authority.directory().level())
+        .ownersOf(conversation.shard()).stream()
+            .flatMap(owner -> witnesses.stream().filter(it -> it.listing().equals(owner)))
+            .toList();
   }
 
   /** For a run in which devices must be able to ask the authority, whatever its seed drew. */

@@ -8,10 +8,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -23,6 +24,7 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.witness.WitnessConfig;
 import org.chainmail.witness.WitnessService;
@@ -44,32 +46,23 @@ public final class SimulatedWitness implements Program {
   private final Machine machine;
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
-  private List<HostAndPort> all;
+  private Supplier<Optional<String>> readiness = () -> Optional.of("it has never run");
 
-  private SimulatedWitness(
-      SimulatedAuthority authority, Network network, List<HostAndPort> all, int partition) {
+  SimulatedWitness(SimulatedAuthority authority, Network network, String name) {
     this.authority = authority;
     this.network = network;
-    this.all = all;
-    HostAndPort own = all.get(partition);
-    machine = new Machine(authority.machine().world(), own.getHost(), Machine.Uplink.DATA_CENTRE);
+
+    machine = new Machine(authority.machine().world(), name, Machine.Uplink.DATA_CENTRE);
     signer = authority.certify(Role.WITNESS, name());
     mirror = authority.mirrorOn(machine);
   }
 
-  /** None runs yet. */
-  public static List<SimulatedWitness> of(
-      SimulatedAuthority authority, Network network, int count) {
-    List<HostAndPort> all =
-        IntStream.rangeClosed(1, count).mapToObj(i -> Network.addressOf("w" + i)).toList();
-    return IntStream.range(0, count)
-        .mapToObj(partition -> new SimulatedWitness(authority, network, all, partition))
-        .toList();
+  ListedWitness listing() {
+    return new ListedWitness(name(), Network.addressOf(name()), "");
   }
 
-  /** As an operator changes its settings, which it reads when it next starts. */
-  public void listAmong(List<SimulatedWitness> witnesses) {
-    all = witnesses.stream().map(witness -> Network.addressOf(witness.name())).toList();
+  public Optional<String> whyNotReady() {
+    return readiness.get();
   }
 
   private WitnessConfig config() {
@@ -78,8 +71,8 @@ public final class SimulatedWitness implements Program {
         Path.of("heads"),
         InetSocketAddress.createUnresolved(own.getHost(), own.getPort()),
         Optional.empty(),
-        all,
-        all.indexOf(own),
+        List.of(),
+        0,
         WitnessConfig.LONGEST_ROUND,
         WitnessConfig.DEFAULT_MAX_DEVICES);
   }
@@ -94,16 +87,23 @@ public final class SimulatedWitness implements Program {
     WitnessService service =
         new WitnessService(
             config,
-            signer,
-            authority.trust(),
-            mirror.directory(),
+            new WitnessService.Surroundings(
+                signer,
+                authority.trust(),
+                mirror.directory(),
+                mirror::listedWitnesses,
+                loop ->
+                    (address, open) ->
+                        network.dial((SimulatedThread) loop, address, signer.certificate(), open),
+                listing()::address,
+                () -> Instant.ofEpochMilli(machine.wallMillis()),
+                new CompositeMeterRegistry()),
             openDatabase(disk, config.data()),
             disk.files(config.data()),
             (_, _) -> NO_LODGEMENTS,
             new WitnessService.Threads(
                 sockets, owning, owning, process.newThread(), new AtomicBoolean()),
-            process.world().dice(),
-            new CompositeMeterRegistry());
+            process.world().dice());
     var _ =
         service
             .failure()
@@ -111,11 +111,8 @@ public final class SimulatedWitness implements Program {
     mirror.follow(process, () -> {});
     network.listen(
         process, peer -> (SimulatedThread) service.loopsFor(peer).orElseThrow(), service);
-    sockets.execute(
-        () ->
-            service.start(
-                config.witnesses(),
-                (owner, open) -> network.dial(sockets, owner, signer.certificate(), open)));
+    service.start();
+    readiness = service::whyNotReady;
   }
 
   private static Database openDatabase(Databases disk, Path data) {

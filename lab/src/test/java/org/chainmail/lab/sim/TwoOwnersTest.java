@@ -1,0 +1,230 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.store.View;
+import org.chainmail.device.heads.Kept;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.wire.witness.Dating;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three witnesses, of which two own the ward. */
+class TwoOwnersTest extends DisasterWard {
+  private SimulatedWitness first;
+  private SimulatedWitness second;
+
+  @BeforeEach
+  void addAThirdWitness() {
+    site.openDesk();
+    site.addWitness().start();
+    site.listWitnesses(site.witnesses());
+    settle();
+    first = site.ownersOf(ward).getFirst();
+    second = site.ownersOf(ward).getLast();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void theLossOfAnyOneStopsNoRemovalAndNoErasure(int lost, boolean silently) {
+    send(doctor, "to be erased");
+    Consumer<Machine> loss = silently ? Machine::cutPower : Machine::kill;
+    loss.accept(site.witnesses().get(lost).machine());
+
+    sister.run(it -> it.conversation(ward).change(removalOf(nurse), it.newSendId(), noted()));
+    doctor.run(it -> it.conversation(ward).change(new Control.Erase(2), it.newSendId(), noted()));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcomes).hasSize(3).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+
+  @Test
+  void aDeviceJoinsAtACheckpointByTheSignatureThatTheSecondOwnerHolds() {
+    fill();
+    suspend(sister, doctor, nurse);
+    first.machine().kill();
+
+    SimulatedDevice tablet = enrol("nurse");
+    world.runFor(Duration.ofSeconds(20));
+
+    View joined = tablet.view(ward).orElseThrow();
+    assertThat(joined.origin().oldest()).isPositive();
+    assertThat(joined.standing().provisional()).isFalse();
+  }
+
+  @Test
+  void anOwnerThatWasDownIsBroughtUpToDate() {
+    second.machine().kill();
+    removeTheNurseUnseen();
+    second.start();
+    settle();
+    first.machine().kill();
+
+    assertThat(keptForTheDoctor().orElseThrow().removals()).hasSize(1);
+  }
+
+  @Test
+  void bothCanLoseTheirDisksOneAfterTheOther() {
+    suspend(doctor, nurse);
+    send(sister, "to be erased");
+    outcomeOf(sister, new Control.Erase(2));
+    removeTheNurseUnseen();
+
+    wipeInTurn();
+
+    Kept kept = keptForTheDoctor().orElseThrow();
+    assertThat(kept.isPartial()).isFalse();
+    assertThat(kept.removals()).hasSize(1);
+    assertThat(kept.of(Kind.ERASE)).hasSize(1);
+  }
+
+  @Test
+  void twoNewOwnersVouchForNothingUntilAnOldOneHasHandedOver() {
+    removeTheNurseUnseen();
+    List<SimulatedWitness> old = List.of(first, second);
+    old.forEach(witness -> witness.machine().kill());
+    while (!Collections.disjoint(site.ownersOf(ward), old)) {
+      site.addWitness().start();
+      site.listWitnesses(site.witnesses().reversed());
+    }
+    settle();
+    var _ = keptForTheDoctor(); // It learns of the new list.
+    assertThat(keptForTheDoctor()).isEmpty();
+
+    second.start();
+
+    assertThat(keptForTheDoctor().orElseThrow().removals()).hasSize(1);
+  }
+
+  @Test
+  void anOwnerThatMissedARemovalDoesNotLetARestoreUndoIt() {
+    List<Long> backup = relay.backUp();
+    second.machine().kill();
+    removeTheNurseUnseen();
+    first.machine().kill();
+    second.start();
+    restore(backup);
+    wake(doctor, nurse);
+    outcomes.clear();
+
+    post(doctor, Content.of("not for the nurse"));
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).isEmpty();
+    assertThat(second.whyNotReady().orElseThrow()).contains(first.name());
+    first.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(wordsOn(nurse)).doesNotContain("not for the nurse");
+  }
+
+  @Test
+  void aDeviceSaysThatOneOwnerIsSilentAndActsOnWhatThatOneSaysLater() {
+    List<Long> backup = relay.backUp();
+    Runnable plugInSecond = second.machine().unplug();
+    settle();
+    removeTheNurseUnseen();
+    first.machine().kill();
+    plugInSecond.run();
+    restore(backup);
+    wake(doctor);
+
+    post(doctor, Content.of("we go on"));
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(summaryOn(doctor, newestOn(doctor)).status().waitingFor())
+        .contains(Status.Wait.SECOND_WITNESS);
+    first.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    Summary later = summaryOn(doctor, newestOn(doctor));
+    assertThat(later.status().waitingFor()).isEmpty();
+    assertThat(later.members()).doesNotContainKey(nurse.user());
+  }
+
+  @Test
+  void aDatingOutlastsBothOwnersDisksAndTheNodes() {
+    suspend(doctor, nurse);
+    send(sister, "stop the heparin");
+    switchOff(sister);
+    sister.revoke();
+    world.runFor(Duration.ofSeconds(20));
+    relay.nodes().forEach(node -> node.machine().kill());
+
+    wipeInTurn();
+
+    assertThat(datedHeadsOf(sister)).containsExactly(sister.view(ward).orElseThrow().head());
+  }
+
+  @Test
+  void anOwnerThatHearsOfARevocationLateDoesNotPutItOff() {
+    send(sister, "stop the heparin");
+    switchOff(sister);
+    suspend(doctor);
+    first.machine().kill();
+    sister.revoke();
+    world.runFor(Duration.ofSeconds(20));
+    send(nurse, "after the revocation");
+    first.start();
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(datedHeadsOf(sister))
+        .isNotEmpty()
+        .doesNotContain(nurse.view(ward).orElseThrow().head());
+  }
+
+  private List<Head> datedHeadsOf(SimulatedDevice revoked) {
+    wake(doctor);
+    List<Dating> datings =
+        await(
+            doctor,
+            (it, result) ->
+                it.heads().datings(ward, Set.of(revoked.certificate().id()), result::accept));
+    assertThat(datings).singleElement().matches(dating -> !dating.getOpen());
+    return Lists.transform(
+        datings.getFirst().getHeadsList(),
+        head -> Decoder.whole(head.toByteArray(), "head", Head::read));
+  }
+
+  private void wipeInTurn() {
+    for (SimulatedWitness owner : List.of(first, second)) {
+      wipe(owner);
+      settle();
+    }
+  }
+
+  private static Control removalOf(SimulatedDevice member) {
+    return new Control.Members(List.of(member.user()), List.of());
+  }
+
+  private void removeTheNurseUnseen() {
+    suspend(doctor, nurse);
+    assertThat(outcomeOf(sister, removalOf(nurse))).isInstanceOf(Outcome.Saved.class);
+    switchOff(sister);
+  }
+
+  /** The relay is down, so that the doctor has nothing to refill a witness with. */
+  private Optional<Kept> keptForTheDoctor() {
+    relay.nodes().forEach(node -> node.machine().kill());
+    wake(doctor);
+    return await(doctor, (it, result) -> it.heads().kept(ward, 0, result::accept));
+  }
+}

@@ -1,0 +1,64 @@
+package org.chainmail.witness;
+
+import com.google.common.net.HostAndPort;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.ListedWitness;
+
+/** Follows the list and the level. It gives the same object until either changes. Thread-safe. */
+final class CurrentOwnership implements Supplier<Ownership> {
+  private record Basis(List<ListedWitness> listed, Level level) {}
+
+  private final WitnessConfig config;
+  private final String certifiedName;
+  private final DirectoryState directory;
+  private final Supplier<Optional<List<ListedWitness>>> authoritysList;
+  private Optional<Basis> basis = Optional.empty();
+  private Ownership current = Ownership.UNKNOWN;
+
+  CurrentOwnership(
+      WitnessConfig config,
+      String certifiedName,
+      DirectoryState directory,
+      Supplier<Optional<List<ListedWitness>>> authoritysList) {
+    this.config = config;
+    this.certifiedName = certifiedName;
+    this.directory = directory;
+    this.authoritysList = authoritysList;
+  }
+
+  @Override
+  public synchronized Ownership get() {
+    // A directory that is still arriving may not show the level yet.
+    Optional<Basis> now =
+        directory
+            .head()
+            .flatMap(_ -> authoritysList.get())
+            .map(listed -> new Basis(listed, directory.level()));
+    if (now.isPresent() && !now.equals(basis)) {
+      basis = now;
+      current =
+          now.get().listed.stream().allMatch(ListedWitness::isNamed)
+              ? new Ownership(now.get().listed, certifiedName, now.get().level)
+              : byPosition(now.get());
+    }
+    return current;
+  }
+
+  /** Among addresses alone, only its own settings say which one a witness is. */
+  private Ownership byPosition(Basis unnamed) {
+    List<HostAndPort> addresses =
+        config.witnesses().isEmpty()
+            ? List.of(unnamed.listed.getFirst().address())
+            : config.witnesses();
+    List<ListedWitness> numbered =
+        IntStream.range(0, addresses.size())
+            .mapToObj(at -> new ListedWitness("#" + at, addresses.get(at), ""))
+            .toList();
+    return new Ownership(numbered, numbered.get(config.partition()).name(), unnamed.level);
+  }
+}

@@ -1,0 +1,192 @@
+package org.chainmail.witness;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.directory.ListedWitness;
+import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Errands;
+import org.chainmail.wire.witness.FeedMark;
+import org.chainmail.wire.witness.HeldCopy;
+import org.chainmail.wire.witness.Want;
+
+/**
+ * Gives another witness all that this one holds of the partitions that the other owns: copies of
+ * what has changed since its bookmark, and each later change as it is committed. For the owner's
+ * thread.
+ */
+final class FeedLink extends DialledLink {
+  // For each of the owner's batches, so that copying crowds out no reports on either side.
+  private static final int LOOKS_AT_A_TIME = 4096;
+  private static final int BYTES_AT_A_TIME = 512 << 10;
+
+  private static final int IDS_AT_A_TIME = 512;
+
+  private final ConversationStore store;
+  private final CopyMaker copies;
+  private final Standing standing;
+  private final Queue<Integer> partitions = new ArrayDeque<>();
+  private final Queue<ConversationId> conversations = new ArrayDeque<>();
+  private Iterator<HeldCopy> pieces = Collections.emptyIterator();
+  private Optional<ConversationId> last = Optional.empty();
+  private Share wanted = Share.NONE;
+  private Share resumed = Share.NONE;
+  private Share filled = Share.NONE;
+  private long sinceTime;
+  private int passes;
+  private boolean asked;
+  private boolean copying;
+
+  /** Whether a mark has left in this pass. */
+  private boolean level;
+
+  private long committedBookmark;
+
+  FeedLink(
+      ListedWitness witness,
+      String ownName,
+      WitnessService.Dialler dialler,
+      CopyMaker copies,
+      Standing standing) {
+    super(witness, Errands.newBuilder().setFeeder(ownName).build(), dialler);
+    this.store = copies.store();
+    this.copies = copies;
+    this.standing = standing;
+  }
+
+  boolean isCopying() {
+    return copying;
+  }
+
+  void offer(ConversationId conversation, Errand change) {
+    if (wanted.covers(conversation)) {
+      add(change);
+    }
+  }
+
+  /** Call it before the store's cut. */
+  void copySome() {
+    int bytes = 0;
+    for (int looks = 0;
+        hasMore() && isUsable() && looks < LOOKS_AT_A_TIME && bytes < BYTES_AT_A_TIME;
+        looks++) {
+      if (pieces.hasNext()) {
+        Errand copy = Errand.newBuilder().setCopy(pieces.next()).build();
+        bytes += copy.getSerializedSize();
+        add(copy);
+      } else if (conversations.isEmpty()) {
+        findMore();
+      } else {
+        beginCopyOf(conversations.remove());
+      }
+    }
+  }
+
+  private boolean hasMore() {
+    return pieces.hasNext() || !conversations.isEmpty() || !partitions.isEmpty();
+  }
+
+  private void findMore() {
+    List<ConversationId> found = store.index().after(partitions.element(), last, IDS_AT_A_TIME);
+    conversations.addAll(found);
+    last = found.size() < IDS_AT_A_TIME ? Optional.empty() : Optional.of(found.getLast());
+    if (last.isEmpty()) {
+      partitions.remove();
+    }
+  }
+
+  private void beginCopyOf(ConversationId id) {
+    boolean withFacts = !resumed.covers(id) || store.haveFactsChangedSince(sinceTime, id);
+    if (withFacts || store.hasChangedSince(sinceTime, id)) {
+      pieces = copies.piecesOf(id, withFacts);
+    }
+  }
+
+  /** Gives what is to be done once the store's cut has been committed. */
+  Runnable cut(long bookmark) {
+    boolean finishes = copying && !hasMore();
+    copying &= !finishes;
+    int pass = passes;
+    Runnable sending = cut();
+    return () -> {
+      sending.run();
+      committedBookmark = bookmark;
+      if (finishes && pass == passes) {
+        level = true;
+        probe();
+      }
+    };
+  }
+
+  @Override
+  void probe() {
+    if (level) {
+      FeedMark.Builder mark =
+          FeedMark.newBuilder()
+              .setBookmark(committedBookmark)
+              .setFed(wanted.encode())
+              .setFilled(filled.encode());
+      sendAtOnce(Errands.newBuilder().addErrands(Errand.newBuilder().setMark(mark)).build());
+    }
+    super.probe();
+  }
+
+  @Override
+  boolean areProbesAnswered() {
+    return true;
+  }
+
+  @Override
+  void onLinked() {
+    probe();
+  }
+
+  @Override
+  void take(byte[] frame) throws IOException {
+    Want want = Want.parseFrom(frame);
+    Share owned = Share.decode(want.getOwned());
+    Share theirs = Share.decode(want.getFilled());
+    // What a third witness has filled this one with was not passed on as it came.
+    boolean hasMoreToGive = !theirs.plus(filled).includes(owned.filter(standing.filled()::has));
+    if (!asked || !owned.equals(wanted) || (level && hasMoreToGive)) {
+      begin(owned, want);
+    }
+    standing.onHandedOver(witness().name(), level ? theirs.filter(wanted::has) : Share.NONE);
+  }
+
+  private void begin(Share owned, Want want) {
+    reset();
+    OptionalLong since = store.bookmarks().timeOf(want.getBookmark());
+    asked = true;
+    copying = true;
+    wanted = owned;
+    filled = owned.filter(standing.filled()::has);
+    resumed = since.isPresent() ? Share.decode(want.getResumed()) : Share.NONE;
+    sinceTime = since.orElse(0);
+    owned.stream().forEach(partitions::add);
+  }
+
+  @Override
+  void onUnlinked() {
+    reset();
+    standing.onHandedOver(witness().name(), Share.NONE);
+  }
+
+  private void reset() {
+    passes++;
+    asked = false;
+    copying = false;
+    level = false;
+    wanted = Share.NONE;
+    partitions.clear();
+    conversations.clear();
+    pieces = Collections.emptyIterator();
+    last = Optional.empty();
+  }
+}

@@ -1,0 +1,101 @@
+package org.chainmail.witness;
+
+import com.google.common.collect.Iterables;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.directory.ListedWitness;
+import org.chainmail.wire.heads.Throttle;
+import org.chainmail.wire.witness.Dispatch;
+import org.chainmail.wire.witness.Dispatches;
+import org.chainmail.wire.witness.Dossier;
+import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Errands;
+
+/**
+ * Carries inquiries to one witness, so that they wait behind no reports. It also learns whether
+ * that witness is there, and what it can serve.
+ */
+final class InquiryLink extends DialledLink {
+  private static final Duration BATCHING = Duration.ofMillis(2);
+
+  private final boolean paired;
+  private final Runnable onChange;
+  private final Throttle flusher;
+
+  /** An owner answers one link's asks in order. */
+  private final Queue<OpenInquiry> unanswered = new ArrayDeque<>();
+
+  private Share ready = Share.NONE;
+
+  InquiryLink(
+      ListedWitness witness,
+      Errands header,
+      EventLoop loop,
+      WitnessService.Dialler dialler,
+      Runnable onChange) {
+    super(witness, header, dialler);
+    this.onChange = onChange;
+    paired = header.hasShare();
+    flusher = new Throttle(loop, BATCHING, () -> cut().run());
+  }
+
+  Share ready() {
+    return ready;
+  }
+
+  void send(Errand errand) {
+    add(errand);
+    flusher.request();
+  }
+
+  /** Only while connected. */
+  void ask(Errand ask, OpenInquiry inquiry) {
+    unanswered.add(inquiry);
+    send(ask);
+  }
+
+  @Override
+  boolean areProbesAnswered() {
+    return paired;
+  }
+
+  @Override
+  void onLinked() {
+    probe();
+  }
+
+  @Override
+  void take(byte[] frame) throws IOException {
+    for (Dispatch dispatch : Dispatches.parseFrom(frame).getDispatchesList()) {
+      if (dispatch.hasReady()) {
+        setReady(Share.decode(dispatch.getReady()));
+      } else if (dispatch.hasDossier()) {
+        onDossier(Dossier.parseFrom(dispatch.getDossier()));
+      }
+    }
+  }
+
+  private void onDossier(Dossier dossier) {
+    if (unanswered.isEmpty() || !unanswered.element().isAbout(dossier.getConversation())) {
+      throw new MalformedException("a dossier answers no question");
+    }
+    unanswered.remove().onDossier(dossier);
+  }
+
+  @Override
+  void onUnlinked() {
+    Iterables.consumingIterable(unanswered).forEach(OpenInquiry::onOwnerLost);
+    setReady(Share.NONE);
+  }
+
+  private void setReady(Share now) {
+    if (!now.equals(ready)) {
+      ready = now;
+      onChange.run();
+    }
+  }
+}

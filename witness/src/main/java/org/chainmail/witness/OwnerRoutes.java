@@ -1,0 +1,173 @@
+package org.chainmail.witness;
+
+import com.google.common.collect.Maps;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.directory.ListedWitness;
+import org.chainmail.wire.witness.Errands;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This process's links to the owners. Each partition's reports go to the first of its owners that
+ * is ready, and its inquiries to both. For the sockets' thread.
+ */
+final class OwnerRoutes {
+  private record Peer(ListedWitness witness, Errands header) {}
+
+  private final DeviceRounds rounds;
+  private final EventLoop loop;
+  private final WitnessService.Dialler dialler;
+  private final Map<Peer, InquiryLink> peers = new LinkedHashMap<>();
+  private final List<OwnerLink> links = new ArrayList<>();
+  private final Map<Integer, OwnerLink> byPartition = new HashMap<>();
+  private List<InquiryLink> byPosition = List.of();
+  private Ownership ownership = Ownership.UNKNOWN;
+  private boolean outdated;
+
+  OwnerRoutes(DeviceRounds rounds, EventLoop loop, WitnessService.Dialler dialler) {
+    this.rounds = rounds;
+    this.loop = loop;
+    this.dialler = dialler;
+  }
+
+  Ownership ownership() {
+    return ownership;
+  }
+
+  List<OwnerLink> links() {
+    return links;
+  }
+
+  /** Null while no witness is ready to serve it. */
+  @Nullable OwnerLink linkFor(ConversationId conversation) {
+    return byPartition.get(conversation.shard() % Math.max(1, ownership.partitions()));
+  }
+
+  List<InquiryLink> ownersOf(ConversationId conversation) {
+    return ownership.positionsFor(conversation.shard()).stream().map(byPosition::get).toList();
+  }
+
+  /** Whether a new session's first bulletin should wait for its listing. */
+  boolean isAnswering(OwnerLink link) {
+    return link.isConnected() && !byPosition.get(link.route().position()).seemsSilent();
+  }
+
+  /** Whether each partition's reports have a way to go. */
+  boolean reachAll() {
+    return byPartition.size() == ownership.partitions()
+        && links.stream()
+            .allMatch(
+                link ->
+                    link.isConnected()
+                        && (ownership.isPaired()
+                            || byPosition.get(link.route().lead()).isConnected()));
+  }
+
+  void follow(Ownership next) {
+    ownership = next;
+    List<Peer> wanted =
+        IntStream.range(0, next.witnesses().size())
+            .mapToObj(at -> new Peer(next.witnesses().get(at), header(at, Share.NONE)))
+            .toList();
+    Map<Peer, InquiryLink> gone = Maps.filterKeys(peers, peer -> !wanted.contains(peer));
+    gone.values().forEach(InquiryLink::retire);
+    gone.clear();
+    byPosition = wanted.stream().map(peer -> peers.computeIfAbsent(peer, this::linkTo)).toList();
+    outdated = true;
+    reroute();
+  }
+
+  private InquiryLink linkTo(Peer peer) {
+    return new InquiryLink(peer.witness, peer.header, loop, dialler, () -> outdated = true);
+  }
+
+  private Errands header(int position, Share share) {
+    return ownership.isPaired()
+        ? Errands.newBuilder().setShare(share.encode()).build()
+        : Errands.newBuilder().setPartition(position).setPartitions(ownership.partitions()).build();
+  }
+
+  void tick() {
+    long now = loop.ticker().nanoTime();
+    if (byPartition.size() < ownership.partitions()) {
+      byPosition.forEach(InquiryLink::probe);
+    }
+    byPosition.forEach(link -> link.tick(now));
+    links.forEach(link -> link.tick(now));
+  }
+
+  /** Does nothing unless the list has changed, or what some witness can serve. */
+  void reroute() {
+    if (!outdated) {
+      return;
+    }
+    outdated = false;
+    Set<OwnerLink.Route> missing = wantedRoutes();
+    for (OwnerLink link : List.copyOf(links)) {
+      if (!missing.remove(link.route())) {
+        links.remove(link);
+        link.retire();
+      }
+    }
+    for (OwnerLink.Route route : missing) {
+      links.add(new OwnerLink(rounds, route, freeNumber(), loop, dialler));
+      links.getLast().tick(loop.ticker().nanoTime());
+    }
+    byPartition.clear();
+    links.forEach(link -> link.route().share().stream().forEach(it -> byPartition.put(it, link)));
+  }
+
+  private int freeNumber() {
+    BitSet used = new BitSet();
+    links.forEach(link -> used.set(link.number()));
+    return used.nextClearBit(0);
+  }
+
+  /** A stand-in gets a link of its own, so that its own partitions need no new listing. */
+  private Set<OwnerLink.Route> wantedRoutes() {
+    record Way(int lead, int server) {}
+    Map<Way, IntStream.Builder> ways = new LinkedHashMap<>();
+    for (int partition = 0;
+        ownership.isListed() && partition < ownership.partitions();
+        partition++) {
+      Optional<Integer> server = serverOf(partition);
+      if (server.isPresent()) {
+        Way way = new Way(ownership.positionsFor(partition).getFirst(), server.get());
+        ways.computeIfAbsent(way, _ -> IntStream.builder()).accept(partition);
+      }
+    }
+    Set<OwnerLink.Route> routes = new LinkedHashSet<>();
+    ways.forEach(
+        (way, partitions) -> {
+          Share share = Share.of(partitions.build());
+          routes.add(
+              new OwnerLink.Route(
+                  way.lead,
+                  way.server,
+                  ownership.witnesses().get(way.server),
+                  share,
+                  header(way.server, share)));
+        });
+    return routes;
+  }
+
+  /** While both owners are still copying, a former owner goes on serving. */
+  private Optional<Integer> serverOf(int partition) {
+    return Stream.concat(
+            ownership.positionsFor(partition).stream(),
+            IntStream.range(0, byPosition.size()).boxed())
+        .filter(at -> !ownership.isPaired() || byPosition.get(at).ready().has(partition))
+        .findFirst();
+  }
+}

@@ -1,0 +1,86 @@
+package org.chainmail.witness;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.directory.ListedWitness;
+
+/** Which witnesses own which conversations, under one list and one feature level. Immutable. */
+public final class Ownership {
+  /** Until the authority has been heard. */
+  static final Ownership UNKNOWN = new Ownership(List.of(), "", Level.ONE);
+
+  private final List<ListedWitness> witnesses;
+  private final String ownName;
+  private final int position;
+  private final boolean fed;
+  private final List<List<Integer>> owners;
+
+  /** Every witness must have a name. */
+  public Ownership(List<ListedWitness> witnesses, String ownName, Level level) {
+    this.witnesses = witnesses;
+    this.ownName = ownName;
+    position = Lists.transform(witnesses, ListedWitness::name).indexOf(ownName);
+    fed = level.isAtLeast(Level.TWO);
+    owners =
+        fed && witnesses.size() > 1
+            ? Pairing.of(Lists.transform(witnesses, ListedWitness::zone))
+            : IntStream.range(0, witnesses.size()).mapToObj(List::of).toList();
+  }
+
+  List<ListedWitness> witnesses() {
+    return witnesses;
+  }
+
+  String ownName() {
+    return ownName;
+  }
+
+  /** This witness's place in the list, or -1. */
+  int position() {
+    return position;
+  }
+
+  boolean isOwn(HostAndPort address) {
+    return isListed() && witnesses.get(position).address().equals(address);
+  }
+
+  boolean isListed() {
+    return position >= 0;
+  }
+
+  /** Whether witnesses copy from each other. */
+  boolean hasFeeds() {
+    return fed;
+  }
+
+  /** If not, each witness is the only owner of one partition. */
+  boolean isPaired() {
+    return fed && witnesses.size() > 1;
+  }
+
+  /** As devices are told. */
+  int partitions() {
+    return owners.size();
+  }
+
+  /** The one that normally serves it comes first. A partition stands for all its shards. */
+  public List<ListedWitness> ownersOf(int shard) {
+    return Lists.transform(positionsFor(shard), witnesses::get);
+  }
+
+  List<Integer> positionsFor(int shard) {
+    return owners.isEmpty() ? List.of() : owners.get(shard % owners.size());
+  }
+
+  boolean owns(int shard) {
+    return positionsFor(shard).contains(position);
+  }
+
+  /** Of the {@link Pairing}'s partitions. */
+  Share owned() {
+    return Share.of(IntStream.range(0, Pairing.PARTITIONS).filter(this::owns));
+  }
+}

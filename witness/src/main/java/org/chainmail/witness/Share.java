@@ -1,0 +1,82 @@
+package org.chainmail.witness;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** A set of partitions. Immutable. */
+final class Share {
+  static final Share NONE = new Share(new BitSet());
+
+  private final BitSet bits;
+
+  private Share(BitSet bits) {
+    this.bits = bits;
+  }
+
+  static Share of(IntStream partitions) {
+    return new Share(partitions.collect(BitSet::new, BitSet::set, BitSet::or));
+  }
+
+  static Share decode(ByteString encoded) {
+    MalformedException.requireAtMost(
+        encoded.size(), Pairing.PARTITIONS / Byte.SIZE, "the bytes of a set of partitions");
+    return new Share(BitSet.valueOf(encoded.toByteArray()));
+  }
+
+  ByteString encode() {
+    return Protos.bytes(bits.toByteArray());
+  }
+
+  boolean has(int partition) {
+    return bits.get(partition);
+  }
+
+  /** For a set of the {@link Pairing}'s partitions. */
+  boolean covers(ConversationId conversation) {
+    return has(Pairing.partitionOf(conversation));
+  }
+
+  boolean isEmpty() {
+    return bits.isEmpty();
+  }
+
+  IntStream stream() {
+    return bits.stream();
+  }
+
+  Share filter(IntPredicate kept) {
+    return of(stream().filter(kept));
+  }
+
+  Share plus(Share more) {
+    return of(IntStream.concat(stream(), more.stream()));
+  }
+
+  boolean includes(Share other) {
+    return other.stream().allMatch(this::has);
+  }
+
+  void addTo(BitSet partitions) {
+    partitions.or(bits);
+  }
+
+  void removeFrom(BitSet partitions) {
+    partitions.andNot(bits);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Share that && bits.equals(that.bits);
+  }
+
+  @Override
+  public int hashCode() {
+    return bits.hashCode();
+  }
+}

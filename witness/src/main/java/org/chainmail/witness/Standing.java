@@ -1,0 +1,245 @@
+package org.chainmail.witness;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.UserId;
+import org.chainmail.storage.Changes;
+import org.chainmail.wire.directory.ListedWitness;
+import org.chainmail.wire.witness.FeedMark;
+import org.chainmail.wire.witness.Want;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How far this witness can vouch for each partition, given what the others have fed it.
+ *
+ * <p>A partition is <i>filled</i> once this disk has had a whole copy: from a witness where it was
+ * filled, or else all that every other witness had. It is <i>current</i> once it is filled and the
+ * other owner has been heard out since this process started, because that one may have confirmed
+ * changes alone meanwhile. For the owner's thread.
+ */
+final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+  private static final byte[] FILLED = {'F'};
+  private static final int MARK = 'B'; // a witness's certified name -> its last mark
+
+  /** For the witnesses that are up to connect. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** One connection on which another witness feeds this one. */
+  static final class Source {
+    private final String name;
+    private final byte[] key;
+    private Share fed = Share.NONE;
+    private long heardAtNanos;
+
+    private Source(String name, UserId certified) {
+      this.name = name;
+      key = new Encoder().u8(MARK).name(certified.name()).toBytes();
+    }
+  }
+
+  private final ConversationStore store;
+  private final LongSupplier nanoTime;
+  private final Map<String, Source> sources = new HashMap<>();
+
+  /** What each witness has fed to its end, since this process came to own it. */
+  private final Map<String, Share> heard = new HashMap<>();
+
+  private final Map<String, Share> handedOver = new HashMap<>();
+  private Ownership ownership = Ownership.UNKNOWN;
+  private Share owned = Share.NONE;
+  private Share filled;
+  private Share fedWhole = Share.NONE;
+  private Share current = Share.NONE;
+  private Share ready = Share.NONE;
+  private long changedAtNanos;
+  private volatile Optional<String> whyNotReady = Optional.of("it is starting");
+
+  Standing(ConversationStore store, LongSupplier nanoTime) {
+    this.store = store;
+    this.nanoTime = nanoTime;
+    byte[] stored = store.facts().get(WitnessTuning.RECORDS, FILLED);
+    filled = stored == null ? Share.NONE : Share.decode(Protos.bytes(stored));
+  }
+
+  Ownership ownership() {
+    return ownership;
+  }
+
+  Share filled() {
+    return filled;
+  }
+
+  /** Those that it has nothing more to wait for, and those that it has yet to hand over. */
+  Share ready() {
+    return ready;
+  }
+
+  boolean isCurrent(ConversationId conversation) {
+    return ownership.hasFeeds()
+        ? current.covers(conversation)
+        : ownership.owns(conversation.shard());
+  }
+
+  /** Any thread may ask. */
+  Optional<String> whyNotReady() {
+    return whyNotReady;
+  }
+
+  void follow(Ownership next) {
+    ownership = next;
+    owned = next.owned();
+    current = current.filter(owned::has);
+    fedWhole = fedWhole.filter(owned::has);
+    heard.replaceAll((_, fed) -> fed.filter(owned::has));
+    changedAtNanos = nanoTime.getAsLong();
+    whyNotReady = Optional.of("the list of witnesses has just changed");
+    if (next.hasFeeds()) {
+      store.index().markWhole();
+    }
+  }
+
+  Source onOpen(String name, UserId certified) {
+    Source source = new Source(name, certified);
+    sources.put(name, source);
+    return source;
+  }
+
+  void onFrame(Source source) {
+    source.heardAtNanos = nanoTime.getAsLong();
+  }
+
+  void onClose(Source source) {
+    sources.remove(source.name, source);
+  }
+
+  Want wantFrom(Source source) {
+    FeedMark last = lastMarkOf(source);
+    return Want.newBuilder()
+        .setOwned((ownership.hasFeeds() ? owned : Share.NONE).encode())
+        .setFilled(filled.encode())
+        .setResumed(Share.decode(last.getFed()).filter(filled::has).encode())
+        .setBookmark(last.getBookmark())
+        .build();
+  }
+
+  private FeedMark lastMarkOf(Source source) {
+    byte[] stored = store.facts().get(WitnessTuning.RECORDS, source.key);
+    try {
+      return stored == null ? FeedMark.getDefaultInstance() : FeedMark.parseFrom(stored);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It is saved with the next commit, and so never before what it stands for. */
+  void onMark(Source source, FeedMark mark) {
+    source.fed = Share.decode(mark.getFed());
+    heard.put(source.name, source.fed.filter(owned::has));
+    fedWhole = fedWhole.plus(Share.decode(mark.getFilled()).filter(owned::has));
+    store.facts().write(Changes.of(WitnessTuning.RECORDS, source.key, mark.toByteArray()));
+  }
+
+  /** That witness has filled these, and has had all that this one holds of them. */
+  void onHandedOver(String name, Share partitions) {
+    handedOver.put(name, partitions);
+  }
+
+  /** Call often. True if it wrote anything. */
+  boolean review() {
+    if (whyNotReady.isEmpty()) {
+      return false;
+    }
+    if (!ownership.hasFeeds()) {
+      ready = owned;
+      whyNotReady = ownership.isListed() ? Optional.empty() : Optional.of(WitnessService.UNLISTED);
+      return false;
+    }
+    Share before = filled;
+    Share heardOut = owned.filter(this::isHeardOut);
+    filled =
+        filled
+            .filter(this::isStillNeeded)
+            .plus(heardOut.filter(it -> fedWhole.has(it) || hasHeard(ownership.witnesses(), it)));
+    current =
+        current.plus(heardOut.filter(it -> filled.has(it) && hasHeard(ownership.ownersOf(it), it)));
+    ready = ready.filter(this::isStillNeeded).plus(heardOut);
+    report(whatIsLeft());
+    if (filled.equals(before)) {
+      return false;
+    }
+    store.facts().write(Changes.of(WitnessTuning.RECORDS, FILLED, filled.encode().toByteArray()));
+    return true;
+  }
+
+  /** Whether nobody who is up has more to give. */
+  private boolean isHeardOut(int partition) {
+    return sources.values().stream()
+            .allMatch(it -> it.fed.has(partition) || isLongAgo(it.heardAtNanos))
+        && (isLongAgo(changedAtNanos) || hasHeard(ownership.witnesses(), partition));
+  }
+
+  private boolean isLongAgo(long nanos) {
+    return nanoTime.getAsLong() - nanos > PATIENCE.toNanos();
+  }
+
+  private boolean hasHeard(List<ListedWitness> witnesses, int partition) {
+    return witnesses.stream().allMatch(witness -> hasHeard(witness, partition));
+  }
+
+  private boolean hasHeard(ListedWitness witness, int partition) {
+    return witness.name().equals(ownership.ownName())
+        || heard.getOrDefault(witness.name(), Share.NONE).has(partition);
+  }
+
+  private boolean isStillNeeded(int partition) {
+    return owned.has(partition)
+        || ownership.ownersOf(partition).stream()
+            .anyMatch(it -> !handedOver.getOrDefault(it.name(), Share.NONE).has(partition));
+  }
+
+  private Optional<String> whatIsLeft() {
+    if (!current.includes(owned)) {
+      String awaited =
+          owned.stream()
+              .filter(it -> !current.has(it))
+              .boxed()
+              .flatMap(this::awaitedFor)
+              .distinct()
+              .collect(Collectors.joining(", "));
+      return Optional.of(
+          "it has not caught up with "
+              + (awaited.isEmpty() ? "the other witnesses" : "witness " + awaited));
+    }
+    if (!owned.includes(filled.plus(ready))) {
+      return Optional.of("it is still handing conversations over to their new owners");
+    }
+    return ownership.isListed()
+        ? Optional.empty()
+        : Optional.of(WitnessService.UNLISTED + ", and has nothing left to hand over");
+  }
+
+  private Stream<String> awaitedFor(int partition) {
+    return (filled.has(partition) ? ownership.ownersOf(partition) : ownership.witnesses())
+        .stream().filter(witness -> !hasHeard(witness, partition)).map(ListedWitness::name);
+  }
+
+  private void report(Optional<String> left) {
+    if (!left.equals(whyNotReady)) {
+      LOG.info("{}", left.map(why -> "Not ready: " + why).orElse("Level with the other witnesses"));
+      whyNotReady = left;
+    }
+  }
+}

@@ -177,7 +177,9 @@ class Chain:
             case Revoke(Revocation(device, subject), cutoff):
                 _fault_if((cutoff is None) != (entry.roster is None), "MALFORMED_BODY")
                 _fault_if(action.revocation.is_departure, "NOTHING_TO_REVOKE")
-                has_posted = cutoff is not None and device in state.seqs
+                earlier = action.earlier is not None
+                _fault_if(earlier and state.charter.restored is None, "MALFORMED_BODY")
+                has_posted = earlier or (cutoff is not None and device in state.seqs)
                 _fault_if(subject not in state.members and not has_posted, "NOTHING_TO_REVOKE")
             case Erase(before, part):
                 _fault_if(part is not None and state.charter.restored is None, "MALFORMED_BODY")

@@ -109,6 +109,7 @@ class Erase:
 class Revoke:
     revocation: Revocation
     cutoff: tuple[int, int, int] | None
+    earlier: tuple[bytes, tuple[int, int, int]] | None = None
 
 
 Action = Found | Members | Epoch | Revoke | Erase | Rename | Hold | None
@@ -200,6 +201,10 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
     return Members(removed, added, present, revoked or [])
 
 
+def _read_cutoff(reader: Reader) -> tuple[int, int, int]:
+    return reader.u64(), reader.u64(), reader.u64()
+
+
 def _read_mark(reader: Reader) -> Mark:
     return reader.conversation(), reader.u64()
 
@@ -241,8 +246,9 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
             return Epoch(commitment, closings)
         case Kind.REVOKE:
             revocation = Revocation.read(reader)
-            cutoff = None if reader.at_end() else (reader.u64(), reader.u64(), reader.u64())
-            return Revoke(revocation, cutoff)
+            cutoff = None if reader.at_end() else _read_cutoff(reader)
+            earlier = None if reader.at_end() else (reader.conversation(), _read_cutoff(reader))
+            return Revoke(revocation, cutoff, earlier)
         case Kind.RENAME:
             _epoch, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
             return Rename(closings, None if reader.at_end() else _read_mark(reader))

@@ -189,8 +189,11 @@ public final class ChainRules {
       case Control.Revoke revoke when revoke.cutoff().isPresent() != entry.header().isLinked() ->
           Fault.MALFORMED_BODY;
       case Control.Revoke revoke when revoke.revocation().isDeparture() -> Fault.NOTHING_TO_REVOKE;
+      // Only devices that hold the earlier part can tell whether it had a share in that.
+      case Control.Revoke revoke when revoke.earlier().isPresent() ->
+          access.charter().restored().isPresent() ? null : Fault.MALFORMED_BODY;
       // A thief may leave after seating someone, and members must still agree on that cut-off.
-      case Control.Revoke(Revocation revocation, Optional<Control.Cutoff> cutoff) ->
+      case Control.Revoke(Revocation revocation, Optional<Control.Cutoff> cutoff, _) ->
           access.isMember(revocation.subject())
                   || (cutoff.isPresent() && hasPosted.test(revocation.certificate()))
               ? null

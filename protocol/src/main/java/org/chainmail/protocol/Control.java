@@ -44,7 +44,9 @@ public sealed interface Control {
 
   /** The lowest at which it may be written. */
   default Level level() {
-    return catchUp().isPresent() || (this instanceof Found found && !found.seniority().isEmpty())
+    return catchUp().isPresent()
+            || (this instanceof Revoke revoke && revoke.earlier.isPresent())
+            || (this instanceof Found found && !found.seniority().isEmpty())
         ? Level.TWO
         : Level.ONE;
   }
@@ -402,14 +404,36 @@ public sealed interface Control {
    * @param seen the last seq that the member's device held before it knew of the revocation
    * @param doubtedFrom no entry that the member doubts lies before this index
    */
-  record Cutoff(long stands, long seen, long doubtedFrom) {}
+  record Cutoff(long stands, long seen, long doubtedFrom) {
+    public static Cutoff read(Decoder in) {
+      return new Cutoff(in.u64(), in.u64(), in.u64());
+    }
+
+    public Encoder write(Encoder out) {
+      return out.u64(stands).u64(seen).u64(doubtedFrom);
+    }
+  }
+
+  /** The same for a part from before a restore, whose own chain takes no more entries. */
+  record EarlierCutoff(ConversationId part, Cutoff cutoff) {}
 
   /**
    * Records on this chain that the authority revoked a device.
    *
    * @param cutoff present exactly in a linked entry
    */
-  record Revoke(Revocation revocation, Optional<Cutoff> cutoff) implements Control {
+  record Revoke(Revocation revocation, Optional<Cutoff> cutoff, Optional<EarlierCutoff> earlier)
+      implements Control {
+    public Revoke {
+      if (earlier.isPresent() && cutoff.isEmpty()) {
+        throw new MalformedException("an earlier part's cut-off must follow this part's");
+      }
+    }
+
+    public Revoke(Revocation revocation, Optional<Cutoff> cutoff) {
+      this(revocation, cutoff, Optional.empty());
+    }
+
     @Override
     public Kind kind() {
       return Kind.REVOKE;
@@ -418,7 +442,8 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().raw(revocation.encode());
-      cutoff.ifPresent(claim -> out.u64(claim.stands).u64(claim.seen).u64(claim.doubtedFrom));
+      cutoff.ifPresent(claim -> claim.write(out));
+      earlier.ifPresent(claim -> claim.cutoff.write(claim.part.write(out)));
       return out.toBytes();
     }
   }
@@ -533,8 +558,9 @@ public sealed interface Control {
       case REVOKE ->
           new Revoke(
               Revocation.read(in),
+              in.hasMore() ? Optional.of(Cutoff.read(in)) : Optional.empty(),
               in.hasMore()
-                  ? Optional.of(new Cutoff(in.u64(), in.u64(), in.u64()))
+                  ? Optional.of(new EarlierCutoff(ConversationId.read(in), Cutoff.read(in)))
                   : Optional.empty());
       case VOID -> new Voided();
       case ERASE -> {

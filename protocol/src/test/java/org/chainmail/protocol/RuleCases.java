@@ -784,6 +784,18 @@ final class RuleCases {
         Fault.UNWARRANTED,
         leaderless.get(),
         c -> c.control(BOB, new Warrant.Vacancy().change(Cast.user(ALICE))));
+    Control.Cutoff claim = new Control.Cutoff(1, 1, 2);
+    Control cutoff =
+        new Control.Revoke(
+            revoke(DAVE).revocation(),
+            Optional.of(claim),
+            Optional.of(new Control.EarlierCutoff(ward().id(), claim)));
+    valid("a cut-off in an earlier part", next.get(), c -> c.control(BOB, cutoff));
+    broken(
+        "an earlier cut-off with no restore",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(BOB, cutoff));
     valid("a member repeats a lost hold", next.get(), c -> c.control(BOB, new Control.Hold(true)));
     broken(
         "an admin lifts a repeated hold",

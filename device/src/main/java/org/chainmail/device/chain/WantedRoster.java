@@ -38,13 +38,21 @@ public final class WantedRoster {
   /** The title that the ward should have. */
   public record Title(String text, Optional<Control.CatchUp> mark) {}
 
-  /**
-   * Someone who has the lesser of two rights until an admin chooses.
-   *
-   * @param giver who gave the greater in a lost entry, for which no admin now vouches. Empty if it
-   *     was given since, in ignorance of a lost entry.
-   */
-  public record Conflict(UserId user, Right holds, Optional<UserId> giver) {}
+  /** A seat that only an admin can settle. */
+  public sealed interface Conflict {
+    UserId user();
+
+    /**
+     * They were given more than {@code holds}, in ignorance of a lost entry that had taken it away.
+     */
+    record Overruled(UserId user, Right holds) implements Conflict {}
+
+    /** A lost entry gave them more than {@code holds}, and no admin now vouches for it. */
+    record Unbacked(UserId user, Right holds, UserId giver) implements Conflict {}
+
+    /** A colleague's device doubts their admission to an earlier part, and sends nothing. */
+    record Doubted(UserId user) implements Conflict {}
+  }
 
   private final WardHistory history;
   private final SeatReplay seats;
@@ -170,8 +178,7 @@ public final class WantedRoster {
 
   public List<Conflict> conflicts(Staff staff) {
     List<Conflict> conflicts = new ArrayList<>();
-    seats.overruled.forEach(
-        (user, holds) -> conflicts.add(new Conflict(user, holds, Optional.empty())));
+    seats.overruled.forEach((user, holds) -> conflicts.add(new Conflict.Overruled(user, holds)));
     lacking(false, staff)
         .forEach(
             owed ->
@@ -181,11 +188,23 @@ public final class WantedRoster {
                     .ifPresent(
                         act ->
                             conflicts.add(
-                                new Conflict(
+                                new Conflict.Unbacked(
                                     owed.getKey(),
                                     Right.in(newest.access(), owed.getKey()),
-                                    Optional.of(act.step().sender())))));
+                                    act.step().sender()))));
+    for (int part = 0; part < history.parts().size() - 1; part++) {
+      doubtedIn(part).map(Conflict.Doubted::new).forEach(conflicts::add);
+    }
     return conflicts;
+  }
+
+  private Stream<UserId> doubtedIn(int part) {
+    return history.parts().get(part).view().roster().cutoffs().unconfirmed().stream()
+        .sorted()
+        .filter(user -> newest.access().isFoundingMember(user) && limit(user) != Right.OUT)
+        .filter(
+            user ->
+                !seats.lastChoices.containsKey(user) || seats.lastChoices.get(user).part() <= part);
   }
 
   /**

@@ -100,7 +100,8 @@ record WardHistory(List<Part> parts) {
   private static Ending endingAt(Seam seam) {
     View old = seam.old();
     DeviceStore store = seam.store();
-    Cutoffs own = old.roster().cutoffs();
+    // Nobody is put out on a colleague's doubt alone.
+    Cutoffs own = old.roster().cutoffsWithoutLaterDoubts();
     Cutoffs doubts =
         old.roster().steps().stream().noneMatch(own::isLate)
             ? own

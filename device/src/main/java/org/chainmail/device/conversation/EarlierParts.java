@@ -9,10 +9,12 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EarlierCutoffs;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.keys.EarlierKeys;
 import org.chainmail.device.keys.Titles;
+import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
@@ -45,6 +47,8 @@ final class EarlierParts {
   private final Task task;
   private final LongSupplier restores;
   private final Backoff retries;
+  private final Task passOnClaims;
+  private @Nullable RosterLog passedOn;
   private boolean underWay;
 
   /** {@code restores} changes with each restore. */
@@ -55,6 +59,10 @@ final class EarlierParts {
     this.restores = restores;
     state = own.state;
     retries = new Backoff(task, 1000, 600_000);
+    passOnClaims =
+        state
+            .steps()
+            .task(() -> EarlierCutoffs.uncollected(all.get(state.id()).state).forEach(all::review));
   }
 
   /** Whether a reader should wait for them. */
@@ -66,6 +74,11 @@ final class EarlierParts {
   boolean advance() {
     shareKeys();
     takeOverTitle(state.view());
+    RosterLog roster = state.view().roster();
+    if (!roster.earlierCutoffs().isEmpty() && !roster.equals(passedOn)) {
+      passedOn = roster;
+      passOnClaims.inNextStep(); // They read this part's view from the store.
+    }
     // The keys come first, so that the old messages do not show as locked.
     if (!underWay
         && isDue()

@@ -164,7 +164,7 @@ public final class Revocations {
   }
 
   public RevocationNews news(long nowMillis) {
-    return new RevocationNews(this::isRevoked, isCurrent(nowMillis));
+    return new RevocationNews(this::isRevoked, isCurrent(nowMillis), level());
   }
 
   /**

@@ -15,6 +15,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EarlierCutoffs;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
@@ -128,9 +129,12 @@ public final class Restoration implements ActiveConversation.Restorer {
                 known.refuted() || known.successor().filter(next -> !next.equals(own)).isPresent())
         .filter(own -> conversations.headIndex(own) < 0)
         .ifPresent(own -> conversations.get(own).outbox().abandonFounding());
+    if (EarlierCutoffs.collect(old.state)) {
+      old.review(); // A new doubt is first put to the witness.
+    }
     UserId user = old.state.user();
-    // In the next step, since a successor reads the old view from the store.
-    known.sound().forEach(next -> steps.task(() -> passOn(next, user)).in(0));
+    // A successor reads the old view from the store.
+    known.sound().forEach(next -> steps.task(() -> passOn(next, user)).inNextStep());
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.chainmail.device.roster;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -53,15 +54,29 @@ public final class RosterLog {
   private final Proof proof;
   private final Sightings sightings;
 
+  /** Those that members have posted in later parts, since a restore closed this one. */
+  private final List<LaterClaim> laterClaims;
+
   // Worked out when first asked for. Several threads can only arrive at equal values.
   private volatile @Nullable Cutoffs cutoffs;
   private volatile @Nullable Cutoffs agreed;
   private volatile @Nullable Set<Hash> recorded;
   private volatile @Nullable Set<Hash> undated;
   private volatile @Nullable List<RosterStep> renames;
+  private volatile @Nullable List<RosterStep> earlierCutoffs;
   private volatile @Nullable Set<UserId> presumedSeats;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
+    this(start, steps, proof, sightings, List.of());
+  }
+
+  private RosterLog(
+      Head start,
+      TreePVector<RosterStep> steps,
+      Proof proof,
+      Sightings sightings,
+      List<LaterClaim> laterClaims) {
+    this.laterClaims = laterClaims;
     this.start = start;
     this.steps = steps;
     this.proof = proof;
@@ -98,7 +113,7 @@ public final class RosterLog {
   private Cutoffs agreed() {
     Cutoffs known = agreed;
     if (known == null) {
-      known = Cutoffs.of(steps, Map.of());
+      known = Cutoffs.of(stepsAnd(laterClaims), Map.of());
       agreed = known;
     }
     return known;
@@ -154,6 +169,20 @@ public final class RosterLog {
         : known.reversed().stream().filter(cutoffs()::upholds).findFirst();
   }
 
+  /** The steps that carry a claim on an earlier part. */
+  public List<RosterStep> earlierCutoffs() {
+    List<RosterStep> known = earlierCutoffs;
+    if (known == null) {
+      known =
+          steps.stream()
+              .filter(
+                  step -> step.control() instanceof Control.Revoke it && it.earlier().isPresent())
+              .toList();
+      earlierCutoffs = known;
+    }
+    return known;
+  }
+
   public boolean hasAdminStepAfter(long index) {
     return steps.stream().anyMatch(step -> step.index() > index && step.needsAdmin());
   }
@@ -167,26 +196,63 @@ public final class RosterLog {
         first,
         TreePVector.from(earlier).plusAll(later),
         newProof,
-        sightings.afterFinding(earlier, revoked::contains).awaitingAgain());
+        sightings.afterFinding(earlier, revoked::contains).awaitingAgain(),
+        laterClaims);
   }
 
-  /** The cut-offs as this device holds them: the chain's claims together with its own. */
+  /** The cut-offs as this device holds them: all members' claims together with its own. */
   public Cutoffs cutoffs() {
     Cutoffs known = cutoffs;
     if (known == null) {
-      Map<Hash, Control.Cutoff> own = new HashMap<>();
-      sightings
-          .byDevice()
-          .forEach(
-              (device, sighting) -> {
-                if (sighting.revoked()) {
-                  own.put(device, sighting.cutoff());
-                }
-              });
-      known = Cutoffs.of(steps, own, device -> sightings.dated(device).witnessed());
+      known = cutoffsWith(laterClaims);
       cutoffs = known;
     }
     return known;
+  }
+
+  /** The same, without what only claims in later parts have put in doubt. */
+  public Cutoffs cutoffsWithoutLaterDoubts() {
+    return laterClaims.isEmpty()
+        ? cutoffs()
+        : cutoffsWith(Lists.transform(laterClaims, LaterClaim::withoutDoubt));
+  }
+
+  private Cutoffs cutoffsWith(List<LaterClaim> later) {
+    Map<Hash, Control.Cutoff> own = new HashMap<>();
+    sightings
+        .byDevice()
+        .forEach(
+            (device, sighting) -> {
+              if (sighting.revoked()) {
+                own.put(device, sighting.cutoff());
+              }
+            });
+    return Cutoffs.of(stepsAnd(later), own, device -> sightings.dated(device).witnessed());
+  }
+
+  private List<RosterStep> stepsAnd(List<LaterClaim> later) {
+    TreePVector<RosterStep> all = steps;
+    for (LaterClaim claim : later) {
+      all = all.plus(claim.asStep(all.size()));
+    }
+    return all;
+  }
+
+  public List<LaterClaim> laterClaims() {
+    return laterClaims;
+  }
+
+  /** Takes all the claims on this part that later parts hold. {@code chain} is this part's. */
+  public RosterLog withLaterClaims(List<LaterClaim> claims, ChainState chain) {
+
+    Sightings seen = sightings;
+    for (LaterClaim claim : claims) {
+      Hash device = claim.revocation().certificate();
+      if (!chain.access().revoked().contains(device) && !seen.byDevice().containsKey(device)) {
+        seen = seen.afterRecording(device, chain.lastSeq(device), chain.head().index());
+      }
+    }
+    return new RosterLog(start, steps, proof, seen, claims);
   }
 
   public Control.Cutoff claimOn(Hash device, ChainState chain) {
@@ -215,8 +281,8 @@ public final class RosterLog {
   }
 
   private Stream<Control.Cutoff> ownClaimsOn(Hash device, Certificate self) {
-    return claimsOn(device).stream()
-        .filter(step -> step.device().equals(self.id()))
+    return stepsAnd(laterClaims).stream()
+        .filter(step -> device.equals(revokedBy(step)) && step.device().equals(self.id()))
         .flatMap(step -> ((Control.Revoke) step.control()).cutoff().stream());
   }
 
@@ -415,7 +481,7 @@ public final class RosterLog {
     Header header = entry.header();
     Sightings seen = sightings.afterEntry(header, index, news);
     if (header.kind() == Kind.FOUND) {
-      return new RosterLog(new Head(0, after.rosterHash()), steps, proof, seen);
+      return new RosterLog(new Head(0, after.rosterHash()), steps, proof, seen, laterClaims);
     }
     if (header.kind() != Kind.REVOKE && header.kind() != Kind.VOID && news.current()) {
       seen =
@@ -434,7 +500,7 @@ public final class RosterLog {
     if (header.kind() == Kind.REVOKE && !before.revoked().contains(revoked)) {
       seen = seen.afterRecording(revoked, chain.lastSeq(revoked), index);
     }
-    return new RosterLog(start, steps.plus(step), proofAfter(header, step), seen);
+    return new RosterLog(start, steps.plus(step), proofAfter(header, step), seen, laterClaims);
   }
 
   private Proof proofAfter(Header header, RosterStep step) {
@@ -446,13 +512,13 @@ public final class RosterLog {
 
   @SuppressWarnings("ReferenceEquality") // Sightings are the same object until they change.
   private RosterLog with(Sightings next) {
-    return next == sightings ? this : new RosterLog(start, steps, proof, next);
+    return next == sightings ? this : new RosterLog(start, steps, proof, next, laterClaims);
   }
 
   public byte[] encode() {
     Encoder out = start.write(new Encoder()).list(steps, RosterStep::write);
     sightings.write(out.u8(List.of(Proof.values()).indexOf(proof)));
-    return out.toBytes();
+    return (laterClaims.isEmpty() ? out : out.list(laterClaims, LaterClaim::write)).toBytes();
   }
 
   public static RosterLog decode(byte[] bytes) {
@@ -464,6 +530,7 @@ public final class RosterLog {
                 Head.read(in),
                 TreePVector.from(in.list(RosterStep::read)),
                 in.choice(List.of(Proof.values())),
-                Sightings.read(in)));
+                Sightings.read(in),
+                in.hasMore() ? in.list(LaterClaim::read) : List.of()));
   }
 }

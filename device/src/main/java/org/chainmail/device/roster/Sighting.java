@@ -41,16 +41,11 @@ record Sighting(
   }
 
   void write(Encoder out) {
-    out.u64(cutoff.stands())
-        .u64(cutoff.seen())
-        .u64(cutoff.doubtedFrom())
-        .u64(lastSeq)
-        .u64(lastIndex);
+    cutoff.write(out).u64(lastSeq).u64(lastIndex);
     out.bool(revoked).bool(firstHand);
   }
 
   static Sighting read(Decoder in) {
-    return new Sighting(
-        new Control.Cutoff(in.u64(), in.u64(), in.u64()), in.u64(), in.u64(), in.bool(), in.bool());
+    return new Sighting(Control.Cutoff.read(in), in.u64(), in.u64(), in.bool(), in.bool());
   }
 }

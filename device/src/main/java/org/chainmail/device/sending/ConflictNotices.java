@@ -13,11 +13,12 @@ import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Right;
 import org.chainmail.device.chain.Seam;
-import org.chainmail.device.chain.WantedRoster;
+import org.chainmail.device.chain.WantedRoster.Conflict;
 import org.chainmail.device.chain.WardParts;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.UserId;
 
 /** Tells an admin, once, of each seat that a restore has left for her to settle. */
 final class ConflictNotices {
@@ -32,15 +33,12 @@ final class ConflictNotices {
   private ConflictNotices() {}
 
   /** It also withdraws the notices of those that have been settled. */
-  static void update(List<WantedRoster.Conflict> conflicts, ConversationState state) {
+  static void update(List<Conflict> conflicts, ConversationState state) {
     DeviceStore store = state.store();
     ConversationId ward = Seam.allBefore(state.view(), store).getLast().old().id();
-    Map<String, WantedRoster.Conflict> open = new LinkedHashMap<>();
+    Map<String, Conflict> open = new LinkedHashMap<>();
     conflicts.forEach(
-        it ->
-            open.put(
-                "conflict-" + ward.toString().substring(0, 12) + "-" + it.user() + "-" + it.holds(),
-                it));
+        it -> open.put("conflict-" + ward.toString().substring(0, 12) + "-" + it.user(), it));
     Optional<List<String>> told = store.note(NOTE + ward, in -> in.list(Decoder::name));
     if (told.equals(Optional.of(List.copyOf(open.keySet())))) {
       return;
@@ -64,28 +62,35 @@ final class ConflictNotices {
     }
   }
 
-  private static String describe(WantedRoster.Conflict conflict, View ward) {
-    boolean isOut = conflict.holds() == Right.OUT;
-    String given = isOut ? "added" : "made an admin";
+  private static String describe(Conflict conflict, View ward) {
     String what =
-        conflict
-            .giver()
-            .map(
-                giver ->
-                    "%s by %s before the relay was restored, and no admin now vouches for that"
-                        .formatted(given, giver))
-            .orElse(
-                "%s before the relay was restored, and has since been %s by a device that did not know"
-                    .formatted(isOut ? "removed" : "made a plain member", given));
-    return Legible.line(
-        "In %s, %s was %s. They stay %s unless an admin %s."
-            .formatted(
-                ward.title().isEmpty()
-                    ? ward.id().toString().substring(0, 12)
-                    : "“" + ward.title() + "”",
-                conflict.user(),
-                what,
-                isOut ? "out" : "a plain member",
-                isOut ? "adds them again" : "promotes them again"));
+        switch (conflict) {
+          case Conflict.Overruled(_, Right holds) ->
+              "%s before the relay was restored, and has since been %s by a device that did not know. %s"
+                  .formatted(
+                      holds == Right.OUT ? "removed" : "made a plain member",
+                      given(holds),
+                      remedy(holds));
+          case Conflict.Unbacked(_, Right holds, UserId giver) ->
+              "%s by %s before the relay was restored, and no admin now vouches for that. %s"
+                  .formatted(given(holds), giver, remedy(holds));
+          case Conflict.Doubted _ ->
+              "added by a device that has since been revoked, perhaps too late. A colleague"
+                  + " cannot send there until an admin removes them, or confirms them by adding them"
+                  + " again.";
+        };
+    String where =
+        ward.title().isEmpty() ? ward.id().toString().substring(0, 12) : "“" + ward.title() + "”";
+    return Legible.line("In %s, %s was %s".formatted(where, conflict.user(), what));
+  }
+
+  private static String given(Right holds) {
+    return holds == Right.OUT ? "added" : "made an admin";
+  }
+
+  private static String remedy(Right holds) {
+    return holds == Right.OUT
+        ? "They stay out unless an admin adds them again."
+        : "They stay a plain member unless an admin promotes them again.";
   }
 }

@@ -1,12 +1,14 @@
 package org.chainmail.device.sending;
 
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EarlierCutoffs;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.roster.RosterLog;
@@ -23,7 +25,9 @@ public final class RosterUpkeep {
   public static boolean isUrgent(ConversationState state) {
     RosterLog roster = state.roster();
     return roster.isVerified()
-        && (needsLink(state) || (roster.isUnsettled() && !roster.disputed(state.self()).isEmpty()))
+        && (needsLink(state)
+            || (!state.isRestored() && !EarlierCutoffs.dueIn(state).isEmpty())
+            || (roster.isUnsettled() && !roster.disputed(state.self()).isEmpty()))
         && state.isMember();
   }
 
@@ -41,7 +45,9 @@ public final class RosterUpkeep {
       revocationOf(state, revocations, device).ifPresent(unrecorded::add);
     }
     if (unrecorded.isEmpty()) {
-      return needsLink(state) ? List.of(new Control.Members(List.of(), List.of())) : List.of();
+      return needsLink(state)
+          ? List.of(new Control.Members(List.of(), List.of()))
+          : earlierCutoffs(state, revocations);
     }
     return unrecorded.stream()
         .limit(Limits.RUN_ENTRIES)
@@ -51,6 +57,19 @@ public final class RosterUpkeep {
                     revocation,
                     Optional.of(roster.claimOn(revocation.certificate(), view.chain()))))
         .toList();
+  }
+
+  private static List<Control> earlierCutoffs(ConversationState state, Revocations revocations) {
+    List<Control> entries = new ArrayList<>(0);
+    for (EarlierCutoffs.Due due :
+        Iterables.limit(EarlierCutoffs.dueIn(state), Limits.RUN_ENTRIES)) {
+      Control.Cutoff here = state.roster().claimOn(due.device(), state.view().chain());
+      revocationOf(state, revocations, due.device())
+          .ifPresent(
+              it ->
+                  entries.add(new Control.Revoke(it, Optional.of(here), Optional.of(due.claim()))));
+    }
+    return entries;
   }
 
   private static Optional<Revocation> revocationOf(

@@ -39,6 +39,11 @@ public final class Task {
     at(steps.nowMillis() + millis);
   }
 
+  /** Once this step's views are in the store. With no delay it could run before that. */
+  public void inNextStep() {
+    in(1);
+  }
+
   /** Unless it is already set for an earlier time. */
   public void at(long atMillis) {
     if (!retired && (!timed || atMillis < dueMillis)) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** What members are shown of the time before a restore. Nobody lies. */
 class ReadingAfterRestoreTest extends DisasterWard {
   @Test
-  @KnownIssue(failsAt = "the title on both devices")
   void devicesAgreeOnTheTitleThatARevokedDeviceGaveTheOldPart() {
     List<Long> backup = relay.backUp();
     suspend(nurse);
@@ -29,11 +28,11 @@ class ReadingAfterRestoreTest extends DisasterWard {
 
     assertThat(summaryOn(nurse, ward).title())
         .as("the title on both devices")
-        .isEqualTo(summaryOn(sister, ward).title());
+        .isEqualTo(summaryOn(sister, ward).title())
+        .isEqualTo("Ward 8");
   }
 
   @Test
-  @KnownIssue(failsAt = "the mark on both devices")
   void devicesAgreeOnWhetherARevokedDevicesLastMessageStands() {
     List<Long> backup = relay.backUp();
     suspend(nurse);
@@ -43,7 +42,16 @@ class ReadingAfterRestoreTest extends DisasterWard {
 
     assertThat(held(nurse, "stop dose").disowned())
         .as("the mark on both devices")
-        .isEqualTo(held(sister, "stop dose").disowned());
+        .isEqualTo(held(sister, "stop dose").disowned())
+        .isFalse();
+    SimulatedDevice tablet = enrol("nurse");
+    restoreAndGoOn();
+    switchOff(nurse);
+    nurse.start();
+    settle();
+    assertThat(List.of(held(tablet, "stop dose"), held(nurse, "stop dose")))
+        .as("on a new device, and after a restart")
+        .noneMatch(Message::disowned);
   }
 
   @Test

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
+import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,36 @@ class SendingAfterRestoreTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "the send of the one who doubts")
   void aMemberWhoAloneDoubtsASeatCanStillSend() {
+    letTheNurseAloneDoubtASeat();
+
+    assertThat(soonAfterSending(nurse))
+        .as("the send of the one who doubts")
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void anAdminIsAskedToSettleThatDoubt() {
+    SimulatedDevice tablet = letTheNurseAloneDoubtASeat();
+    SendId id = queue(nurse, "is anyone there?");
+    tablet.start();
+    world.runFor(SOON);
+    assertThat(now(tablet, DeviceCore::notices))
+        .filteredOn(it -> it.kind() == Notice.Kind.MEMBERS)
+        .map(Notice::text)
+        .singleElement()
+        .asString()
+        .contains("agency", "A colleague cannot send");
+
+    change(
+        tablet,
+        new Control.Members(List.of(), List.of(new Control.Seat(new UserId("agency"), false))));
+
+    assertThat(fateOf(nurse, id)).isInstanceOf(Outcome.Saved.class);
+    assertThat(now(tablet, DeviceCore::notices)).noneMatch(it -> it.kind() == Notice.Kind.MEMBERS);
+  }
+
+  /** Gives the admin's device that founded the successor, and is now off. */
+  private SimulatedDevice letTheNurseAloneDoubtASeat() {
     SimulatedDevice agency = enrol("agency");
     change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
     suspend(sister, nurse);
@@ -116,9 +149,7 @@ class SendingAfterRestoreTest extends DisasterWard {
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
     tablet.machine().kill();
 
-    assertThat(soonAfterSending(nurse))
-        .as("the send of the one who doubts")
-        .isInstanceOf(Outcome.Saved.class);
+    return tablet;
   }
 
   @Test

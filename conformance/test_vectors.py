@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 from typing import Any, Callable
 
-from verifier import merkle, signatures
+from verifier import levels, merkle, signatures
 from verifier.chain import Chain, Fault
 from verifier.encoding import Invalid, Malformed, parse
 from verifier.entry import Entry
@@ -60,6 +60,14 @@ class VectorsTest(unittest.TestCase):
             self.assertRaises(Malformed, parse, unhex(case["entry"]), Entry.read)
 
         self.for_each("malformed-entries", check)
+
+    def test_later_forms(self) -> None:
+        def check(case: Case, authority: bytes) -> None:
+            with self.assertRaises(Malformed) as raised:
+                parse(unhex(case["entry"]), Entry.read)
+            self.assertEqual(case["too_new"], levels.is_too_new(raised.exception, authority))
+
+        self.for_each("later-forms", check)
 
     def test_posts(self) -> None:
         def check(case: Case, _: bytes) -> None:

@@ -5,13 +5,23 @@ import json
 import sys
 from pathlib import Path
 
-from . import evidence, export, messages
+from . import evidence, export, levels, messages
 from .encoding import Invalid, parse
 from .identity import read_anchor
 from .receipts import Trust
 
 
 def _report(file: bytes, trust: Trust) -> int:
+    try:
+        return _check(file, trust)
+    except Invalid as problem:
+        if not levels.is_too_new(problem, trust.authority):
+            raise
+        print("not checked: it is of a later feature level, so update this verifier", file=sys.stderr)
+        return 1
+
+
+def _check(file: bytes, trust: Trust) -> int:
     if file.startswith(evidence.MAGIC):
         fork = evidence.verify(file, trust)
         print(f"forked: {fork.conversation.hex()}, at or before index {fork.at_or_before}")

@@ -6,7 +6,6 @@ from typing import Callable, Iterable, NamedTuple, TypeVar
 
 T = TypeVar("T")
 
-VERSION = b"\x01"
 ZERO = bytes(32)
 
 
@@ -16,6 +15,14 @@ class Invalid(Exception):
 
 class Malformed(Invalid):
     """The input does not parse."""
+
+
+class LaterForm(Malformed):
+    """The input claims to be of a later level. The rest should begin with the authority's word."""
+
+    def __init__(self, rest: bytes) -> None:
+        super().__init__("it claims to be of a later form than the authority has allowed")
+        self.rest = rest
 
 
 def require(condition: bool, problem: str) -> None:
@@ -87,7 +94,8 @@ class Reader:
         return value
 
     def version(self, newest: int = 2) -> int:
-        """For a layout that has several versions."""
+        if self._data[self.offset : self.offset + 1] == b"\xff":
+            raise LaterForm(self._data[self.offset + 1 :])
         version = self.number(1, newest + 1)
         if version == 0:
             raise Malformed("there is no version 0")

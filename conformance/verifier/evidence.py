@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from . import merkle
-from .encoding import VERSION, Head, Reader, parse, require
+from .encoding import Head, Reader, parse, require
 from .receipts import Receipt, Statement, Trust
 from .state import checkpoints_through
 
@@ -33,7 +33,8 @@ def verify(file: bytes, trust: Trust) -> Fork:
 
 
 def _read(reader: Reader) -> tuple[Receipt, Receipt, list[Proof]]:
-    reader.expect(MAGIC + VERSION)
+    reader.expect(MAGIC)
+    reader.version(1)
     shorter, longer = Receipt.read(reader), Receipt.read(reader)
     count = reader.take(1)[0]
     require(count <= 2, "there are too many proofs")

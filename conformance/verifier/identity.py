@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .encoding import VERSION, ZERO, Malformed, Reader, encode_name, tagged_hash, u64
+from .encoding import ZERO, Malformed, Reader, encode_name, tagged_hash, u64
 from .signatures import is_signed
 
 
@@ -50,7 +50,7 @@ class Certificate:
     def read(reader: Reader) -> "Certificate":
         start = reader.offset
         if reader.version() == 2:
-            reader.expect(VERSION)
+            reader.version(1)
             spare = Certificate._read_claims(reader, start + 1)
             if spare.role != Role.DEVICE or spare.signing_key != NO_SIGNING_KEY:
                 raise Malformed("only a spare key can have a sign-in")
@@ -163,6 +163,6 @@ def describes(head: Attestation, revocations: list[Revocation]) -> bool:
 
 def read_anchor(reader: Reader) -> bytes:
     """Gives the authority's signing key."""
-    reader.expect(VERSION)
+    reader.version(1)
     signing_key, _tls_key = reader.take(32), reader.blob()
     return signing_key

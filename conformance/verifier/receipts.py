@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from warnings import warn
 
 from . import merkle
-from .encoding import VERSION, Head, Reader, require, tagged_hash, u64
+from .encoding import Head, Reader, require, tagged_hash, u64
 from .identity import Certificate, Role
 from .signatures import is_signed
 
@@ -71,7 +71,7 @@ class Receipt:
 
     @staticmethod
     def read(reader: Reader) -> "Receipt":
-        reader.expect(VERSION)
+        reader.version(1)
         statement = Statement(reader.conversation(), reader.head(), reader.hash(), reader.hash())
         return Receipt(statement, BatchSignature.read(reader))
 

@@ -100,6 +100,7 @@ function pending(open, send) {
 /** @param {Outgoing} send @param {Detail["waitingFor"]} waitingFor */
 function progress(send, waitingFor) {
   if (state.trouble === "revoked") return "This device can no longer send";
+  if (state.trouble === "outdated") return "Waiting for Chainmail to be updated";
   if (!state.online) return "Waiting for a connection";
   if (send.state === "uploading") return send.lacksFile ? "Preparing the file…" : "Uploading…";
   if (waitingFor.includes("SUCCESSOR")) return "The servers will not take it";

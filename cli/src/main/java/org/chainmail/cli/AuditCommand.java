@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.Level;
 import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -78,6 +79,12 @@ final class AuditCommand extends Action {
         print(
             "INVALID: %s proves nothing, because %s.".formatted(file, reason),
             new JsonObject().put("finding", "invalid").put("reason", reason));
+        yield Exit.ERROR;
+      }
+      case Audit.TooNew(Level level) -> {
+        print(
+            "NOT CHECKED: %s is from a hospital at feature %s. Update Chainmail to check it.".formatted(file, level),
+            new JsonObject().put("finding", "too_new").put("level", level.number()));
         yield Exit.ERROR;
       }
       case Audit.ProvenFork(Evidence evidence) -> {

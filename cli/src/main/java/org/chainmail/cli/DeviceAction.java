@@ -89,6 +89,9 @@ abstract class DeviceAction extends Action {
             }
           });
       device.notices().get().forEach(once);
+      if (device.trouble().equals(Optional.of(Trouble.OUTDATED))) {
+        tell("NOTICE: Chainmail must be updated. This device has only what it last received.");
+      }
       return run(device);
     }
   }

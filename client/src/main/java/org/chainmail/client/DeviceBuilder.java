@@ -1,5 +1,6 @@
 package org.chainmail.client;
 
+import org.chainmail.protocol.Level;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
@@ -121,7 +122,7 @@ public final class DeviceBuilder {
             own.witnesses(),
             opened.store(),
             oldestRevocations,
-            used.sharedChecks().orElse(null));
+            used.sharedChecks().orElse(null), Level.NEWEST);
     CoreThread core =
         new CoreThread(
             setup,

@@ -52,6 +52,9 @@ public interface DeviceListener {
   /** The device can do no more, and must be opened again. {@code Device.trouble} says why. */
   default void onStopped() {}
 
+  /** The hospital has moved to a feature level past this release, which now stays offline. */
+  default void onOutdated() {}
+
   default void onConnection(boolean online) {}
 
   /** After each connection, once the device has verified all that the relay listed. */

@@ -9,6 +9,10 @@ public enum Trouble {
   REVOKED(
       "This device has been revoked, and can neither send nor receive. Ask for a new invitation,"
           + " and enrol again."),
+  /** By the authority's signature. A later release carries on from the same store. */
+  OUTDATED(
+      "This version of Chainmail is too old for the hospital, and can neither send nor receive."
+          + " Update it. What you have written is kept."),
   /** The device has stopped, and must be opened again. */
   DISK_FULL("This device's disk is full, so it can neither send nor receive. Free some space."),
   /** As for a full disk. {@code Device.connectionProblem} gives the cause. */

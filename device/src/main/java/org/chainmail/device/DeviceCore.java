@@ -95,14 +95,12 @@ public final class DeviceCore {
   }
 
   public void resume() {
-    parts.relay.connector().resume();
-    heads().rounds().connect();
+    if (!parts.levels.isOutdated()) {parts.relay.connector().resume(); heads().rounds().connect();}
   }
 
   /** Drops the connections, and dials no more until {@link #resume}. */
   public void suspend() {
-    parts.relay.suspend("the device is suspended");
-    heads().rounds().disconnect();
+    parts.suspend("the device is suspended");
   }
 
   /**
@@ -179,8 +177,10 @@ public final class DeviceCore {
               && failure.kind() == StoreFailure.Kind.DISK_FULL;
       return Optional.of(full ? Trouble.DISK_FULL : Trouble.STOPPED);
     }
-    return connectionProblem()
-        .map(_ -> parts.relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
+    if (parts.levels.isOutdated()) {
+return Optional.of(Trouble.OUTDATED);
+}
+return connectionProblem().map(_ -> parts.relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
   }
 
   public DeviceTime time() {

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.device.directory.LevelWatch;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -72,7 +73,8 @@ final class DeviceParts {
   final FirstFetch firstFetch;
   final AuthorityClock clock;
   final Revocations revocations;
-  final NewDevices newDevices;
+  final LevelWatch levels;
+final NewDevices newDevices;
   final DirectoryLookups directory;
   final KnownDecrees decrees;
   final RevocationWatch revocationWatch;
@@ -106,7 +108,9 @@ final class DeviceParts {
     readiness = new Readiness(steps, listeners, relay, nodes, sync, firstFetch, conversations);
     clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock);
-    newDevices = new NewDevices(self, store, steps, listeners);
+    Runnable halt = () -> steps.task(this::onOutdated).soon();
+levels = new LevelWatch(setup.supported(), setup.trust(), store, revocations, halt);
+newDevices = new NewDevices(self, store, steps, listeners);
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
@@ -182,8 +186,7 @@ final class DeviceParts {
             new RecentAuthors(store),
             relay,
             requests,
-            listeners,
-            () -> revocations.news(clock.nowMillis()),
+            listeners, levels, () -> revocations.news(clock.nowMillis()),
             wardParts,
             findings.heads().rounds().pledges()::add);
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
@@ -225,6 +228,7 @@ final class DeviceParts {
     nodes.load();
     clock.load();
     revocations.load();
+levels.load();
     decrees.load();
     findings.load();
     listeners.load(steps.wallMillis());
@@ -311,6 +315,17 @@ final class DeviceParts {
   private void onFork(Evidence evidence) {
     findings.forked(evidence);
     findings.heads().rounds().announce(evidence.conversation());
+  }
+
+  void suspend(String why) {
+    relay.suspend(why);
+    findings.heads().rounds().disconnect();
+  }
+
+  /** What it went on to hear it might misread. Offline, it keeps all that it has yet to send. */
+  private void onOutdated() {
+    suspend("this release of Chainmail is too old");
+    listeners.tell(DeviceListener::onOutdated);
   }
 
   private void onDecrees() {

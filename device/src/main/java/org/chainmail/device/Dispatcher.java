@@ -46,7 +46,8 @@ record Dispatcher(DeviceParts parts)
             .anyMatch(Certificate::isSpareKey)) {
           parts.spareKeys.refresh();
         }
-        parts.decrees.learn(frame.getDirectory());
+        parts.levels.onPush(frame.getDirectory().getRevocationsList());
+parts.decrees.learn(frame.getDirectory());
         parts.revocationWatch.onPush(frame.getDirectory());
       }
       case RETRY -> onRetry(frame.getRetry().getShard());

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.protocol.Level;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param relays the nodes that it was given at enrolment
  * @param oldestRevocations no message is sealed on an older list
  * @param verified shared with the other devices of the process, or null
+ * @param supported the highest level that it reads. Only a simulation gives another than the newest
  */
 public record Setup(
     Signer signer,
@@ -25,4 +27,5 @@ public record Setup(
     List<HostAndPort> witnesses,
     DeviceStore store,
     Duration oldestRevocations,
-    @Nullable VerifiedDeliveries verified) {}
+    @Nullable VerifiedDeliveries verified,
+Level supported) {}

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.protocol.Level;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,7 +101,7 @@ final class TestWard {
     relay.enrolled.add(signer.certificate());
     Setup setup =
         new Setup(
-            signer, wrapping, authority.trust(), NODES, List.of(), store, Duration.ofDays(1), null);
+            signer, wrapping, authority.trust(), NODES, List.of(), store, Duration.ofDays(1), null, Level.NEWEST);
     devices.add(new TestDevice(this, setup, 1000 * seed + devices.size()));
     settle();
     return devices.getLast();

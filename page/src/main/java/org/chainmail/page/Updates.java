@@ -143,7 +143,11 @@ final class Updates implements DeviceListener {
   }
 
   @Override
-  public void onConnection(boolean online) {
+public void onOutdated() {
+wake();
+}
+
+@Override public void onConnection(boolean online) {
     wake();
     if (online) {
       // A node's greeting says which conversations take no more messages.

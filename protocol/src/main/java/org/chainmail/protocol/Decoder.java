@@ -35,8 +35,7 @@ public final class Decoder {
     return value;
   }
 
-  public void version() {
-    int version = u8();
+  public void version() { int version = anyVersion();
     if (version != Limits.FORMAT_VERSION) {
       throw malformed(
           "has format version " + version + ", and this release reads " + Limits.FORMAT_VERSION);
@@ -48,10 +47,17 @@ public final class Decoder {
     return versionThrough(2) == 2;
   }
 
-  public int versionThrough(int newest) {
-    int version = u8();
+  public int versionThrough(int newest) { int version = anyVersion();
     if (version < 1 || version > newest) {
       throw malformed("has format version " + version + ", and this release reads 1 to " + newest);
+    }
+    return version;
+  }
+
+  private int anyVersion() {
+    int version = u8();
+    if (version == LaterFormException.MARK) {
+      throw new LaterFormException(what, Revocation.read(this));
     }
     return version;
   }

@@ -39,6 +39,11 @@ public record Level(int number) {
         : ONE;
   }
 
+  /** Whether an item is the authority's own word for a higher level. */
+  public boolean isOutdatedBy(Revocation item, Trust trust) {
+    return item.isAuthentic(trust) && isBelow(shownBy(item));
+  }
+
   public Revocation signedBy(SigningKey authority) {
     return Revocation.supersession(SUBJECT, number, authority);
   }

@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Bytes or values that are not a valid encoding, or are past a limit. The message names which. */
-public final class MalformedException extends IllegalArgumentException {
+public sealed class MalformedException extends IllegalArgumentException permits LaterFormException {
   private static final long serialVersionUID = 1;
 
   public MalformedException(String message) {

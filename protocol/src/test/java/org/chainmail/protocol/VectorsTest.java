@@ -160,6 +160,26 @@ class VectorsTest {
     assertPublished("malformed-entries.json");
   }
 
+  @Test
+  void laterForms() throws IOException {
+    Level three = new Level(3);
+    laterForm("level 3", three.signedBy(Cast.AUTHORITY), true);
+    laterForm("level 2", Level.TWO.signedBy(Cast.AUTHORITY), false);
+    laterForm("signed by a member", three.signedBy(BOB.key()), false);
+    laterForm("a rota's serial", Revocation.supersession(new UserId("@renal"), 3, Cast.AUTHORITY), false);
+    laterForm("a device's revocation", Cast.revoke(BOB).revocation(), false);
+    assertPublished("later-forms.json");
+  }
+
+  private void laterForm(String name, Revocation word, boolean isTooNew) {
+    byte[] entry = new Encoder().u8(LaterFormException.MARK).raw(word.encode()).u8(7).toBytes();
+    assertThatThrownBy(() -> Entry.decode(new ConversationId(0, Hash.ZERO), entry), name)
+        .isInstanceOfSatisfying(
+            LaterFormException.class,
+            e -> assertThat(Level.TWO.isOutdatedBy(e.signedLevel(), Cast.TRUST)).isEqualTo(isTooNew));
+    add(name).put("entry", hex(entry)).put("too_new", isTooNew);
+  }
+
   private static void judge(
       ObjectNode vector, TestChain chain, Entry entry, Optional<Fault> fault) {
     assertThat(ChainRulesTest.fault(chain, entry)).isEqualTo(fault);

@@ -1,5 +1,7 @@
 package org.chainmail.device.chain;
 
+import org.jspecify.annotations.Nullable;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Fault;
 
 /** The relay supplied something that no honest relay could have. */
@@ -10,7 +12,12 @@ public final class BrokenChain extends Exception {
 
   /** The reason is a clause that follows "because". */
   public BrokenChain(long index, String reason) {
-    super(reason, null, false, false);
+    this(index, reason, null);
+  }
+
+  /** For what does not parse, which may yet turn out to be of a later form. */
+  public BrokenChain(long index, String reason, @Nullable MalformedException cause) {
+    super(reason, cause, false, false);
     this.index = index;
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.device.chain;
 
+import org.chainmail.device.directory.LevelWatch;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,8 @@ public final class ConversationState {
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
-      Supplier<RevocationNews> revocationNews,
+LevelWatch levels,
+Supplier<RevocationNews> revocationNews,
       WardParts parts,
       Pledger pledger) {}
 
@@ -327,6 +329,9 @@ public final class ConversationState {
 
   /** In what this node sent. */
   public void brokenLink(BrokenChain broken, String node) {
+if (shared.levels.excuses(broken.getCause())) {
+return;
+}
     Standing standing = view().standing();
     boolean known =
         standing.alarms().stream()

@@ -41,7 +41,7 @@ public record EntryPage(Head previous, List<Entry> entries) {
           delivery.getPrevious().isEmpty() ? Hash.ZERO : Protos.hash(delivery.getPrevious());
       return new EntryPage(new Head(index - 1, previous), entries);
     } catch (MalformedException e) {
-      throw new BrokenChain(index + entries.size(), String.valueOf(e.getMessage()));
+      throw new BrokenChain(index + entries.size(), String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -62,7 +62,7 @@ public record Verifier(
     try {
       receipt = Receipt.decode(delivery.getReceipt().toByteArray());
     } catch (MalformedException e) {
-      throw new BrokenChain(index, "it came without a receipt that parses");
+      throw new BrokenChain(index, "it came without a receipt that parses", e);
     }
     if (!receipt.conversation().equals(id) || !receipt.isAuthentic(trust)) {
       throw new BrokenChain(index, "no relay node signed its receipt for this conversation");

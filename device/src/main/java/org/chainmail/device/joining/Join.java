@@ -192,7 +192,7 @@ public final class Join {
               ? ChainState.fromSnapshot(reply.getCheckpoint().getSnapshot().toByteArray())
               : null;
     } catch (MalformedException e) {
-      state.brokenLink(new BrokenChain(checkpoint, "its checkpoint does not parse"));
+      state.brokenLink(new BrokenChain(checkpoint, "its checkpoint does not parse", e));
     }
     failed |= snapshot == null || snapshot.head().index() != checkpoint;
   }

@@ -234,9 +234,13 @@ public final class RosterCheck {
   }
 
   private BrokenChain falseCheckpoint() {
+return falseCheckpoint(null);
+}
+
+private BrokenChain falseCheckpoint(@Nullable MalformedException cause) {
     return new BrokenChain(
         state.view().origin().joined().size() - 1,
-        "its checkpoint does not agree with the entries that changed the members");
+        "its checkpoint does not agree with the entries that changed the members", cause);
   }
 
   private void ask(DeviceFrame.Builder request, Reply onReply) {
@@ -254,7 +258,7 @@ public final class RosterCheck {
             state.brokenLink(broken);
             fail();
           } catch (MalformedException e) {
-            state.brokenLink(falseCheckpoint());
+            state.brokenLink(falseCheckpoint(e));
             fail();
           }
         });

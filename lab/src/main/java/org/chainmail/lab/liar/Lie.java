@@ -1,5 +1,9 @@
 package org.chainmail.lab.liar;
 
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -37,6 +41,9 @@ public enum Lie {
           Failure.Reason.DISK_FULL,
           Failure.Reason.BUSY);
 
+  private static final Revocation FORGED_LEVEL =
+      new Level(Integer.MAX_VALUE).signedBy(new SigningKey(Ed25519.portable(), new byte[32]));
+
   public boolean suitsAWitness() {
     return this == WITHHOLD || this == REPLAY || this == GARBLE;
   }
@@ -46,7 +53,7 @@ public enum Lie {
     return switch (this) {
       case ALTER_ENTRY ->
           beginsWithAMessage(parse(frame))
-              ? edited(frame, Lies.inEntries(all -> all.set(0, Lies.altered(all.getFirst()))))
+              ? edited(frame, alteration(frame))
               : List.of(frame);
       case DROP_ENTRY ->
           edited(frame, Lies.inEntries(all -> all.remove(random.nextInt(all.size()))));
@@ -60,6 +67,13 @@ public enum Lie {
       case DENY -> edited(frame, Lies.denial(DENIALS.get(random.nextInt(DENIALS.size()))));
       case GARBLE -> List.of(garbled(frame, random));
     };
+  }
+
+  /** Of the first entry's body, or of its form. */
+  private static UnaryOperator<RelayFrame> alteration(byte[] frame) {
+    return parse(frame).getDelivery().getIndex() % 4 == 3
+        ? it -> LaterForm.ENTRY.in(it, FORGED_LEVEL)
+        : Lies.inEntries(all -> all.set(0, Lies.altered(all.getFirst())));
   }
 
   public static boolean beginsWithAMessage(RelayFrame frame) {

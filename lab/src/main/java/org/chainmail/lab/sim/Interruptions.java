@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.liar.LaterForm;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,22 @@ final class Interruptions {
             core.afterCommit(() -> device.onceDurable(() -> world.after(0, exit)));
           }
         });
+  }
+
+  void outgrow(SimulatedDevice device, LaterForm form, Duration time) {
+    if (!calm) {
+      world.recordFault("OUTGROW %s for %d ms".formatted(device.name(), time.toMillis()));
+      device.outgrow(form);
+      resumeAfter(time, () -> update(device));
+    }
+  }
+
+  private void update(SimulatedDevice device) {
+    device.update();
+    if (device.machine().process() != null) {
+      device.machine().kill();
+      device.start();
+    }
   }
 
   private void resumeAfter(Duration time, Runnable resumption) {

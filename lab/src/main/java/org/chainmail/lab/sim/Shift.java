@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.liar.LaterForm;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,6 +81,10 @@ final class Shift {
     CALL,
     /** The hospital names another records keeper, or the keeper places or lifts a legal hold. */
     RECORDS,
+    /** A message with an extension, or a correction. */
+    REVISION,
+    /** A device meets a form of a later level, and is updated after a while. */
+    UPDATE,
     /** A user adds a spare key, or signs in at a shared PC or recovers a new device with one. */
     SPARE_KEY
   }
@@ -255,7 +260,9 @@ final class Shift {
               device,
               (core, it) ->
                   actions.setRights(device, core, it, new Control.Seat(other, own.nextBoolean())));
-      case DEPARTURE -> dismiss(other);
+      case REVISION -> actions.inAnyConversation(device, (core, it) -> new Revisions(world, actions).revise(device, core, it, own));
+case UPDATE -> interruptions.outgrow(device, own.pick(List.of(LaterForm.values())), own.millis(100, 8000));
+case DEPARTURE -> dismiss(other);
       case ROTA -> duties.changeRota(own);
       case CALL -> duties.call(device, own);
       case RECORDS -> duties.keepRecords(own);

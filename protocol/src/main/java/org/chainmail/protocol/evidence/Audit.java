@@ -1,5 +1,7 @@
 package org.chainmail.protocol.evidence;
 
+import org.chainmail.protocol.LaterFormException;
+import org.chainmail.protocol.Level;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +65,9 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   /** The file proves nothing. The reason is a clause that follows "because". */
   public record Invalid(String reason) implements Finding {}
 
+  /** It holds a form that came with this level, so only a later release can judge it. */
+  public record TooNew(Level level) implements Finding {}
+
   /**
    * Sees an export's entries as they pass, part after part. They are proved only by a sound
    * finding.
@@ -93,7 +98,7 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
           case SoundExport sound ->
               sound.parts().stream().map(part -> part.head().receipt().node()).distinct().toList();
           case SoundExtract sound -> List.of(sound.head().receipt().node());
-          case Invalid _ -> List.of();
+          case Invalid _, TooNew _ -> List.of();
         };
     return nodes.stream().filter(node -> revoked.test(node.id())).toList();
   }
@@ -112,7 +117,8 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
       }
       return new Invalid("it is neither evidence nor an export");
     } catch (MalformedException e) {
-      return new Invalid(String.valueOf(e.getMessage()));
+      return e instanceof LaterFormException later && Level.NEWEST.isOutdatedBy(later.signedLevel(), trust)
+ ? new TooNew(Level.shownBy(later.signedLevel())) : new Invalid(String.valueOf(e.getMessage()));
     }
   }
 

@@ -29,7 +29,7 @@ import org.chainmail.protocol.Verdict;
 final class Ward {
   private static final Hash EPOCH = Purpose.EPOCH_KEY.hash(new byte[32]);
 
-  private final SigningKey authority = SigningKey.generate(Ed25519.portable());
+  final SigningKey authority = SigningKey.generate(Ed25519.portable());
   final Trust trust = new Trust(authority.publicKey(), Ed25519.portable());
   final Signer node = certify(Role.RELAY, "n1");
   final Signer alice = certify(Role.DEVICE, "alice");

@@ -1,5 +1,6 @@
 package org.chainmail.web.worker;
 
+import org.chainmail.protocol.Level;
 import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
 
 import com.google.common.base.Splitter;
@@ -62,7 +63,7 @@ final class BrowserHost implements Host, PageHost {
             account.witnesses(),
             store,
             OLDEST_REVOCATIONS,
-            null);
+            null, Level.NEWEST);
     device = new DeviceCore(setup, this);
     tell(device::start);
     tell(device::resume);

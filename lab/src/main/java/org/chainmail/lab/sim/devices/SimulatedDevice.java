@@ -1,5 +1,10 @@
 package org.chainmail.lab.sim.devices;
 
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.lab.liar.LaterForm;
+import org.chainmail.lab.liar.Lie;
+import java.util.Arrays;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +73,8 @@ public final class SimulatedDevice implements Program {
   private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
   private Consumer<DeviceFrame> requestWatcher = _ -> {};
   private boolean restoring;
+private Level supported = Level.NEWEST;
+private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
   private String lastHeardFrom = "";
   private final List<Question> questions = new ArrayList<>();
   private final Map<Integer, Question> questionsByNumber = new HashMap<>();
@@ -127,8 +134,7 @@ public final class SimulatedDevice implements Program {
         site.relay().addresses(),
         site.witnesses().stream().map(witness -> Network.addressOf(witness.name())).toList(),
         store,
-        OLDEST_REVOCATIONS,
-        null);
+        OLDEST_REVOCATIONS, null, supported);
   }
 
   /** As a step, soon. Nothing happens on a device that is down. */
@@ -308,6 +314,18 @@ public final class SimulatedDevice implements Program {
     lies.put(liar, lie);
   }
 
+  /** Until {@link #update}, it alone is in a hospital that has moved on to the next level. */
+  public void outgrow(LaterForm form) {
+    Revocation next = authority().sign(new Level(supported.number() + 1));
+    laterForms = frame -> form.in(Lie.parse(frame), next).toByteArray();
+  }
+
+  /** From its next start, it is of a release that reads one more level. */
+  public void update() {
+    supported = new Level(supported.number() + 1);
+    laterForms = UnaryOperator.identity();
+  }
+
   public void cutFrom(ServerRole server) {
     SimulatedHost running = host;
     if (running != null) {
@@ -323,7 +341,8 @@ public final class SimulatedDevice implements Program {
 
   List<byte[]> asTold(ServerRole sender, String server, byte[] frame) {
     lastHeardFrom = server;
-    return lies.getOrDefault(sender, List::of).apply(frame);
+    byte[] recast = sender == ServerRole.RELAY ? laterForms.apply(frame) : frame;
+    return Arrays.equals(recast, frame) ? lies.getOrDefault(sender, List::of).apply(frame) : List.of(recast);
   }
 
   /** The server that sent the newest frame. */

@@ -140,7 +140,7 @@ public final class SimulatedAuthority {
   public void raiseLevel(Level level) {
     if (directory.level().isBelow(level)) {
       publish(
-          DirectoryChange.newBuilder().addRevocations(Protos.bytes(level.signedBy(key).encode())));
+          DirectoryChange.newBuilder().addRevocations(Protos.bytes(sign(level).encode())));
     }
   }
 
@@ -152,7 +152,12 @@ public final class SimulatedAuthority {
     return witnesses;
   }
 
-  public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
+  /** Tells nobody. */
+public Revocation sign(Level level) {
+return level.signedBy(key);
+}
+
+public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
     Optional<Rota> old = directory.decrees().rota(role);
     long serial = old.map(Rota::serial).orElse(0L) + 1;
     Rota next = Rota.issue(role, role.name(), people, patienceSeconds, serial, key);

@@ -1,0 +1,80 @@
+package org.chainmail.lab.sim;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Caution;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
+import org.chainmail.device.ConversationHistory;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.lab.checker.Observation;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.World;
+
+/** Messages with extensions, their corrections, and whether a reader is cautioned of both. */
+record Revisions(World world, Actions actions) {
+  private static final String TAG = "org.example.tag";
+  private static final int SCREEN = 40;
+
+  /** Its user looks at the newest messages, and corrects one of their own or writes another. */
+  void revise(SimulatedDevice device, DeviceCore core, Summary summary, Dice own) {
+    ConversationHistory history = core.conversation(summary.id()).history();
+    long from = Math.max(summary.oldest(), summary.shown() - SCREEN);
+    List<Message> screen = Item.messagesIn(history.between(from, summary.shown()));
+    Annotations said =
+        new ConversationReading(device.user(), history).annotationsSince(from, summary);
+    screen.forEach(message -> requireCautions(device, message, screen, said));
+
+    List<Message> mine =
+        screen.stream()
+            .filter(it -> it.author().equals(device.user()))
+            .filter(it -> it.content().filter(content -> !content.isRemark()).isPresent())
+            .toList();
+    Optional<Message> original =
+        mine.isEmpty() || own.oneIn(4) ? Optional.empty() : Optional.of(own.pick(mine));
+    boolean tags = original.isEmpty() || own.nextBoolean();
+    Extension tag = Extension.of(TAG, own.bytes(4)).asLasting().asCritical();
+    actions.send(
+        device,
+        core,
+        summary,
+        SendOptions.DEFAULT,
+        50,
+        words -> {
+          Content content = tags ? words.with(tag) : words;
+          // A file that it kept might have been erased.
+          return original.map(it -> content.correcting(it).withoutFile()).orElse(content);
+        });
+  }
+
+  private void requireCautions(
+      SimulatedDevice device, Message message, List<Message> screen, Annotations said) {
+    for (Message later : screen) {
+      if (later.content().flatMap(Content::corrects).filter(it -> it.matches(message)).isPresent()
+          && message.content().isPresent()
+          && !message.disowned()) {
+        require(device, said.successorOf(message).isPresent(), "a corrected message stands");
+        require(device, !isTagged(message) || isTagged(later), "a correction lost an extension");
+      }
+    }
+    boolean isIncomplete = Caution.allOf(message, said).contains(Caution.Plain.INCOMPLETE);
+    require(device, isIncomplete || !isTagged(message), "a critical extension is passed over");
+  }
+
+  private static boolean isTagged(Message message) {
+    return message.content().flatMap(it -> it.extension(TAG)).isPresent();
+  }
+
+  private void require(SimulatedDevice device, boolean holds, String otherwise) {
+    if (!holds) {
+      world.record(new Observation.Trouble(world.millis(), device.name(), otherwise));
+    }
+  }
+}

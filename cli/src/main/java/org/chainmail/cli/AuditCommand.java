@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.Level;
 import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
@@ -83,7 +83,8 @@ final class AuditCommand extends Action {
       }
       case Audit.TooNew(Level level) -> {
         print(
-            "NOT CHECKED: %s is from a hospital at feature %s. Update Chainmail to check it.".formatted(file, level),
+            "NOT CHECKED: %s is from a hospital at feature %s. Update Chainmail to check it."
+                .formatted(file, level),
             new JsonObject().put("finding", "too_new").put("level", level.number()));
         yield Exit.ERROR;
       }

@@ -17,7 +17,6 @@ import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
-import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -58,7 +57,7 @@ final class AuditedMessages {
         return;
       }
       Optional<Letter> letter = MessageBody.open(disclosure, entry);
-      if (letter.map(it -> Posts.isOfUnknownForm(it.payload())).orElse(!entry.isErased())) {
+      if (letter.map(it -> Content.isOfUnknownForm(it.payload())).orElse(!entry.isErased())) {
         lastIllegible.put(entry.sender().subject(), new Row(head, entry, disclosure));
       }
       if (citationIn(letter)

@@ -1,28 +1,28 @@
 package org.chainmail.cli;
 
-import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.client.Credentials;
-import org.chainmail.authority.Authority;
-import com.google.common.net.HostAndPort;
-import java.nio.charset.StandardCharsets;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.util.List;
-import org.chainmail.protocol.Signer;
-import org.chainmail.protocol.UserId;
-import org.chainmail.protocol.Role;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.SigningKey;
-import org.chainmail.protocol.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import org.chainmail.authority.Authority;
+import org.chainmail.client.Credentials;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.lab.liar.LyingRelay;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,10 +35,10 @@ class OutdatedIT {
   private static final String BRIEFLY = "--wait=5";
 
   @Test
-  void everyCommandSaysToUpdateAndKeepsWhatIsWritten(@TempDir Path folder)
-      throws IOException {
+  void everyCommandSaysToUpdateAndKeepsWhatIsWritten(@TempDir Path folder) throws IOException {
     try (Authority authority = Authority.create(folder.resolve("authority"));
-        LyingRelay relay = new LyingRelay(authority.newIdentity(Role.RELAY, "n1"), authority.directory(), 1);
+        LyingRelay relay =
+            new LyingRelay(authority.newIdentity(Role.RELAY, "n1"), authority.directory(), 1);
         Ward ward = new Ward(folder)) {
       int port = relay.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       DeviceFolder.create(ward.home("ada"), enrol("ada", authority, port));
@@ -63,13 +63,14 @@ class OutdatedIT {
     }
   }
 
-
-  private static Credentials enrol(String user, Authority authority, int relayPort) throws IOException {
+  private static Credentials enrol(String user, Authority authority, int relayPort)
+      throws IOException {
     byte[] secret = Hash.digest(user.getBytes(StandardCharsets.UTF_8)).bytes();
     SigningKey key = new SigningKey(Ed25519.portable(), secret);
     WrappingKey wrapping = new WrappingKey(secret);
     Certificate.Claims claims =
-        new Certificate.Claims(Role.DEVICE, new UserId(user), user, key.publicKey(), wrapping.publicKey());
+        new Certificate.Claims(
+            Role.DEVICE, new UserId(user), user, key.publicKey(), wrapping.publicKey());
     return new Credentials(
         new Signer(authority.certify(List.of(claims)).getFirst(), key),
         wrapping,

@@ -25,6 +25,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -242,6 +243,11 @@ public final class Device implements AutoCloseable {
   /** What the user has yet to be told, oldest first. */
   public CompletableFuture<List<Notice>> notices() {
     return thread.call(DeviceCore::notices);
+  }
+
+  /** The hospital's feature level, as far as the device has heard. */
+  public CompletableFuture<Level> level() {
+    return thread.call(DeviceCore::level);
   }
 
   public CompletableFuture<Void> dismissNotice(String id) {

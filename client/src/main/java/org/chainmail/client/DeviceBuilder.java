@@ -1,6 +1,5 @@
 package org.chainmail.client;
 
-import org.chainmail.protocol.Level;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.Setup;
 import org.chainmail.device.heads.KeptHeads;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -122,7 +122,8 @@ public final class DeviceBuilder {
             own.witnesses(),
             opened.store(),
             oldestRevocations,
-            used.sharedChecks().orElse(null), Level.NEWEST);
+            used.sharedChecks().orElse(null),
+            Level.NEWEST);
     CoreThread core =
         new CoreThread(
             setup,

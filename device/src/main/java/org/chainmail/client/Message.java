@@ -3,7 +3,6 @@ package org.chainmail.client;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Posts;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -66,7 +65,7 @@ public record Message(
   }
 
   public Message {
-    if (letter.filter(it -> Posts.isOfUnknownForm(it.payload())).isPresent()) {
+    if (letter.filter(it -> Content.isOfUnknownForm(it.payload())).isPresent()) {
       legibility = Legibility.UNKNOWN_FORM;
     }
   }

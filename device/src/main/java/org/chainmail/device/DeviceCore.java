@@ -40,6 +40,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
@@ -95,7 +96,10 @@ public final class DeviceCore {
   }
 
   public void resume() {
-    if (!parts.levels.isOutdated()) {parts.relay.connector().resume(); heads().rounds().connect();}
+    if (!parts.levels.isOutdated()) {
+      parts.relay.connector().resume();
+      heads().rounds().connect();
+    }
   }
 
   /** Drops the connections, and dials no more until {@link #resume}. */
@@ -178,9 +182,15 @@ public final class DeviceCore {
       return Optional.of(full ? Trouble.DISK_FULL : Trouble.STOPPED);
     }
     if (parts.levels.isOutdated()) {
-return Optional.of(Trouble.OUTDATED);
-}
-return connectionProblem().map(_ -> parts.relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
+      return Optional.of(Trouble.OUTDATED);
+    }
+    return connectionProblem()
+        .map(_ -> parts.relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
+  }
+
+  /** The hospital's feature level, as far as the device has heard. */
+  public Level level() {
+    return parts.revocations.level();
   }
 
   public DeviceTime time() {

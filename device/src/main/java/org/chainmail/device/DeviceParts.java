@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.device.directory.LevelWatch;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +24,7 @@ import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.LevelWatch;
 import org.chainmail.device.directory.LostRevocations;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
@@ -74,7 +74,7 @@ final class DeviceParts {
   final AuthorityClock clock;
   final Revocations revocations;
   final LevelWatch levels;
-final NewDevices newDevices;
+  final NewDevices newDevices;
   final DirectoryLookups directory;
   final KnownDecrees decrees;
   final RevocationWatch revocationWatch;
@@ -109,8 +109,8 @@ final NewDevices newDevices;
     clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock);
     Runnable halt = () -> steps.task(this::onOutdated).soon();
-levels = new LevelWatch(setup.supported(), setup.trust(), store, revocations, halt);
-newDevices = new NewDevices(self, store, steps, listeners);
+    levels = new LevelWatch(setup.supported(), setup.trust(), store, revocations, halt);
+    newDevices = new NewDevices(self, store, steps, listeners);
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
@@ -186,7 +186,9 @@ newDevices = new NewDevices(self, store, steps, listeners);
             new RecentAuthors(store),
             relay,
             requests,
-            listeners, levels, () -> revocations.news(clock.nowMillis()),
+            listeners,
+            levels,
+            () -> revocations.news(clock.nowMillis()),
             wardParts,
             findings.heads().rounds().pledges()::add);
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
@@ -228,7 +230,7 @@ newDevices = new NewDevices(self, store, steps, listeners);
     nodes.load();
     clock.load();
     revocations.load();
-levels.load();
+    levels.load();
     decrees.load();
     findings.load();
     listeners.load(steps.wallMillis());

@@ -47,7 +47,7 @@ record Dispatcher(DeviceParts parts)
           parts.spareKeys.refresh();
         }
         parts.levels.onPush(frame.getDirectory().getRevocationsList());
-parts.decrees.learn(frame.getDirectory());
+        parts.decrees.learn(frame.getDirectory());
         parts.revocationWatch.onPush(frame.getDirectory());
       }
       case RETRY -> onRetry(frame.getRetry().getShard());
@@ -170,7 +170,7 @@ parts.decrees.learn(frame.getDirectory());
 
   @Override
   public Level supportedLevel() {
-    return Level.NEWEST;
+    return parts.setup.supported();
   }
 
   @Override

@@ -1,12 +1,12 @@
 package org.chainmail.device;
 
-import org.chainmail.protocol.Level;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.VerifiedDeliveries;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.jspecify.annotations.Nullable;
@@ -28,4 +28,4 @@ public record Setup(
     DeviceStore store,
     Duration oldestRevocations,
     @Nullable VerifiedDeliveries verified,
-Level supported) {}
+    Level supported) {}

@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.protocol.Level;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +20,7 @@ import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityReply;
@@ -101,7 +101,15 @@ final class TestWard {
     relay.enrolled.add(signer.certificate());
     Setup setup =
         new Setup(
-            signer, wrapping, authority.trust(), NODES, List.of(), store, Duration.ofDays(1), null, Level.NEWEST);
+            signer,
+            wrapping,
+            authority.trust(),
+            NODES,
+            List.of(),
+            store,
+            Duration.ofDays(1),
+            null,
+            Level.NEWEST);
     devices.add(new TestDevice(this, setup, 1000 * seed + devices.size()));
     settle();
     return devices.getLast();

@@ -103,7 +103,9 @@ final class Rows {
         item.hash().toString(),
         kind,
         people.of(item.sender()),
-        text, item instanceof Message message ? message.atMillis() : 0, item instanceof Message message && message.disowned(),
+        text,
+        item instanceof Message message ? message.atMillis() : 0,
+        item instanceof Message message && message.disowned(),
         Shown.Body.withoutWords(item instanceof Message message ? cautions(message) : List.of()));
   }
 

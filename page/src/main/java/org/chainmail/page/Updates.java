@@ -143,11 +143,12 @@ final class Updates implements DeviceListener {
   }
 
   @Override
-public void onOutdated() {
-wake();
-}
+  public void onOutdated() {
+    wake();
+  }
 
-@Override public void onConnection(boolean online) {
+  @Override
+  public void onConnection(boolean online) {
     wake();
     if (online) {
       // A node's greeting says which conversations take no more messages.

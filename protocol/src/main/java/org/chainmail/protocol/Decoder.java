@@ -35,7 +35,8 @@ public final class Decoder {
     return value;
   }
 
-  public void version() { int version = anyVersion();
+  public void version() {
+    int version = anyVersion();
     if (version != Limits.FORMAT_VERSION) {
       throw malformed(
           "has format version " + version + ", and this release reads " + Limits.FORMAT_VERSION);
@@ -47,7 +48,8 @@ public final class Decoder {
     return versionThrough(2) == 2;
   }
 
-  public int versionThrough(int newest) { int version = anyVersion();
+  public int versionThrough(int newest) {
+    int version = anyVersion();
     if (version < 1 || version > newest) {
       throw malformed("has format version " + version + ", and this release reads 1 to " + newest);
     }

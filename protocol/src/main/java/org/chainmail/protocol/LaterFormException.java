@@ -1,8 +1,9 @@
 package org.chainmail.protocol;
 
 /**
- * Bytes that claim to be of a form from a later level. They begin with the authority's word for that
- * level, so a reader need not have heard of it. Until that is checked, they are only malformed.
+ * Bytes that claim to be of a form from a later level. They begin with the authority's word for
+ * that level, so a reader need not have heard of it. Until that is checked, they are only
+ * malformed.
  */
 public final class LaterFormException extends MalformedException {
   /** In place of a layout's version. */

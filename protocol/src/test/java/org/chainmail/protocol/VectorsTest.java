@@ -166,7 +166,8 @@ class VectorsTest {
     laterForm("level 3", three.signedBy(Cast.AUTHORITY), true);
     laterForm("level 2", Level.TWO.signedBy(Cast.AUTHORITY), false);
     laterForm("signed by a member", three.signedBy(BOB.key()), false);
-    laterForm("a rota's serial", Revocation.supersession(new UserId("@renal"), 3, Cast.AUTHORITY), false);
+    laterForm(
+        "a rota's serial", Revocation.supersession(new UserId("@renal"), 3, Cast.AUTHORITY), false);
     laterForm("a device's revocation", Cast.revoke(BOB).revocation(), false);
     assertPublished("later-forms.json");
   }
@@ -176,7 +177,9 @@ class VectorsTest {
     assertThatThrownBy(() -> Entry.decode(new ConversationId(0, Hash.ZERO), entry), name)
         .isInstanceOfSatisfying(
             LaterFormException.class,
-            e -> assertThat(Level.TWO.isOutdatedBy(e.signedLevel(), Cast.TRUST)).isEqualTo(isTooNew));
+            e ->
+                assertThat(Level.TWO.isOutdatedBy(e.signedLevel(), Cast.TRUST))
+                    .isEqualTo(isTooNew));
     add(name).put("entry", hex(entry)).put("too_new", isTooNew);
   }
 

@@ -76,6 +76,11 @@ public record Content(
     return Posts.isPost(payload) ? Posts.read(payload) : payload.text().map(Content::of);
   }
 
+  /** Whether it is meant for people, unlike a program's own type, and yet cannot be read. */
+  public static boolean isOfUnknownForm(Payload payload) {
+    return Posts.isPost(payload) && in(payload).isEmpty();
+  }
+
   /** The correction in a payload, if it has yet to be given its place among its versions. */
   public static Optional<Content> draftIn(Payload payload) {
     return versionIn(payload).filter(it -> it.version.orElseThrow().isDraft());

@@ -31,11 +31,6 @@ public final class Posts {
     return payload.type().startsWith(PREFIX);
   }
 
-  /** Whether it is meant for people, unlike a program's own type, and yet cannot be read. */
-  public static boolean isOfUnknownForm(Payload payload) {
-    return isPost(payload) && read(payload).isEmpty();
-  }
-
   /** Below this, some reader would neither show it nor doubt what it may correct. */
   public static Level levelFor(Payload payload) {
     return !isPost(payload) || List.of(FIRST, WITH_VERSION).contains(payload.type())

@@ -1,8 +1,8 @@
 package org.chainmail.device.chain;
 
-import org.jspecify.annotations.Nullable;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** The relay supplied something that no honest relay could have. */
 public final class BrokenChain extends Exception {

@@ -1,6 +1,5 @@
 package org.chainmail.device.chain;
 
-import org.chainmail.device.directory.LevelWatch;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.directory.LevelWatch;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.roster.RevocationNews;
@@ -54,8 +54,8 @@ public final class ConversationState {
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
-LevelWatch levels,
-Supplier<RevocationNews> revocationNews,
+      LevelWatch levels,
+      Supplier<RevocationNews> revocationNews,
       WardParts parts,
       Pledger pledger) {}
 
@@ -329,9 +329,9 @@ Supplier<RevocationNews> revocationNews,
 
   /** In what this node sent. */
   public void brokenLink(BrokenChain broken, String node) {
-if (shared.levels.excuses(broken.getCause())) {
-return;
-}
+    if (shared.levels.excuses(broken.getCause())) {
+      return;
+    }
     Standing standing = view().standing();
     boolean known =
         standing.alarms().stream()

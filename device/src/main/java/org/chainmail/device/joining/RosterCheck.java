@@ -234,13 +234,14 @@ public final class RosterCheck {
   }
 
   private BrokenChain falseCheckpoint() {
-return falseCheckpoint(null);
-}
+    return falseCheckpoint(null);
+  }
 
-private BrokenChain falseCheckpoint(@Nullable MalformedException cause) {
+  private BrokenChain falseCheckpoint(@Nullable MalformedException cause) {
     return new BrokenChain(
         state.view().origin().joined().size() - 1,
-        "its checkpoint does not agree with the entries that changed the members", cause);
+        "its checkpoint does not agree with the entries that changed the members",
+        cause);
   }
 
   private void ask(DeviceFrame.Builder request, Reply onReply) {

@@ -1,16 +1,16 @@
 package org.chainmail.lab.liar;
 
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.SigningKey;
-import org.chainmail.protocol.Level;
-import org.chainmail.protocol.Revocation;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.SigningKey;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
 
@@ -52,9 +52,7 @@ public enum Lie {
   public List<byte[]> inPlaceOf(byte[] frame, List<byte[]> sent, RandomGenerator random) {
     return switch (this) {
       case ALTER_ENTRY ->
-          beginsWithAMessage(parse(frame))
-              ? edited(frame, alteration(frame))
-              : List.of(frame);
+          beginsWithAMessage(parse(frame)) ? edited(frame, alteration(frame)) : List.of(frame);
       case DROP_ENTRY ->
           edited(frame, Lies.inEntries(all -> all.remove(random.nextInt(all.size()))));
       case SWAP_ENTRIES -> edited(frame, Lies.inEntries(all -> Collections.shuffle(all, random)));

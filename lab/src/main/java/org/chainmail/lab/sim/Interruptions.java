@@ -1,10 +1,10 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.liar.LaterForm;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.lab.liar.LaterForm;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.World;

@@ -17,6 +17,7 @@ import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Level;
 
 /** Messages with extensions, their corrections, and whether a reader is cautioned of both. */
 record Revisions(World world, Actions actions) {
@@ -39,7 +40,7 @@ record Revisions(World world, Actions actions) {
             .toList();
     Optional<Message> original =
         mine.isEmpty() || own.oneIn(4) ? Optional.empty() : Optional.of(own.pick(mine));
-    boolean tags = original.isEmpty() || own.nextBoolean();
+    boolean tags = core.level().isAtLeast(Level.TWO) && (original.isEmpty() || own.nextBoolean());
     Extension tag = Extension.of(TAG, own.bytes(4)).asLasting().asCritical();
     actions.send(
         device,

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.liar.LaterForm;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
+import org.chainmail.lab.liar.LaterForm;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
@@ -260,9 +260,13 @@ final class Shift {
               device,
               (core, it) ->
                   actions.setRights(device, core, it, new Control.Seat(other, own.nextBoolean())));
-      case REVISION -> actions.inAnyConversation(device, (core, it) -> new Revisions(world, actions).revise(device, core, it, own));
-case UPDATE -> interruptions.outgrow(device, own.pick(List.of(LaterForm.values())), own.millis(100, 8000));
-case DEPARTURE -> dismiss(other);
+      case REVISION ->
+          actions.inAnyConversation(
+              device, (core, it) -> new Revisions(world, actions).revise(device, core, it, own));
+      case UPDATE ->
+          interruptions.outgrow(
+              device, own.pick(List.of(LaterForm.values())), own.millis(100, 8000));
+      case DEPARTURE -> dismiss(other);
       case ROTA -> duties.changeRota(own);
       case CALL -> duties.call(device, own);
       case RECORDS -> duties.keepRecords(own);

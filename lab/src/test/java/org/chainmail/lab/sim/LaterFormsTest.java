@@ -19,7 +19,6 @@ import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
-import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,8 @@ class LaterFormsTest extends RestorableWard {
   enum FalseWord {
     SIGNED_BY_THE_SENDER,
     OF_THE_PRESENT_LEVEL,
-    WITH_ITS_NUMBER_RAISED}
+    WITH_ITS_NUMBER_RAISED
+  }
 
   LaterFormsTest() {
     super(1);
@@ -122,11 +122,8 @@ class LaterFormsTest extends RestorableWard {
       case OF_THE_PRESENT_LEVEL -> present;
       case WITH_ITS_NUMBER_RAISED ->
           new Revocation(own.certificate(), own.subject(), present.signature());
-      
     };
   }
-
-  
 
   private static void tamper(SimulatedDevice device, UnaryOperator<RelayFrame> edit) {
     device.setLie(ServerRole.RELAY, frame -> List.of(edit.apply(Lie.parse(frame)).toByteArray()));

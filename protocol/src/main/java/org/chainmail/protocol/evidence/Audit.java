@@ -1,7 +1,5 @@
 package org.chainmail.protocol.evidence;
 
-import org.chainmail.protocol.LaterFormException;
-import org.chainmail.protocol.Level;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +18,8 @@ import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
+import org.chainmail.protocol.LaterFormException;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.MalformedException;
@@ -117,8 +117,10 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
       }
       return new Invalid("it is neither evidence nor an export");
     } catch (MalformedException e) {
-      return e instanceof LaterFormException later && Level.NEWEST.isOutdatedBy(later.signedLevel(), trust)
- ? new TooNew(Level.shownBy(later.signedLevel())) : new Invalid(String.valueOf(e.getMessage()));
+      return e instanceof LaterFormException later
+              && Level.NEWEST.isOutdatedBy(later.signedLevel(), trust)
+          ? new TooNew(Level.shownBy(later.signedLevel()))
+          : new Invalid(String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,9 +1,5 @@
 package org.chainmail.protocol.evidence;
 
-import org.chainmail.protocol.LaterFormException;
-import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Revocation;
-import org.chainmail.protocol.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -18,8 +14,12 @@ import java.util.Optional;
 import java.util.Random;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.LaterFormException;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Trust;
 import org.junit.jupiter.api.Test;
 
@@ -44,15 +44,21 @@ class AuditTest {
   @Test
   void aLaterFormIsTooNewOnlyOnTheAuthoritysWord() throws IOException {
     Level next = new Level(Level.NEWEST.number() + 1);
-    assertThat(check(audit, evidenceOf(next.signedBy(ward.authority)))).isEqualTo(new Audit.TooNew(next));
+    assertThat(check(audit, evidenceOf(next.signedBy(ward.authority))))
+        .isEqualTo(new Audit.TooNew(next));
     assertThat(reason(audit, evidenceOf(next.signedBy(ward.bob.key())))).contains("later form");
   }
 
   private static byte[] evidenceOf(Revocation signedLevel) {
-    return new Encoder().raw(Evidence.MAGIC).u8(LaterFormException.MARK).raw(signedLevel.encode()).toBytes();
+    return new Encoder()
+        .raw(Evidence.MAGIC)
+        .u8(LaterFormException.MARK)
+        .raw(signedLevel.encode())
+        .toBytes();
   }
 
-  @Test void evidenceFailsUnderAnotherAuthority() throws IOException {
+  @Test
+  void evidenceFailsUnderAnotherAuthority() throws IOException {
     assertThat(reason(new Audit(new Ward().trust, _ -> false), evidence.encode()))
         .contains("no relay node of this authority");
   }

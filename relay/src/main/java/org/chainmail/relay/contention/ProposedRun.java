@@ -15,6 +15,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.relay.Append;
@@ -69,6 +70,15 @@ public record ProposedRun(
       }
     }
     return true;
+  }
+
+  /** The lowest at which every reader knows its forms. The rules refuse what does not parse. */
+  public Level level() {
+    return entries.stream()
+        .filter(entry -> entry.header().kind() != Kind.MESSAGE)
+        .flatMap(entry -> MalformedException.orEmpty(() -> Optional.of(Control.of(entry))).stream())
+        .map(Control::level)
+        .reduce(Level.ONE, Level::max);
   }
 
   public Header firstHeader() {

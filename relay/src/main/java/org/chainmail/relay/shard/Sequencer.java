@@ -333,6 +333,8 @@ final class Sequencer {
       run.reject(late.toBuilder().setFirst(Protos.bytes(rival.get())).build());
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
       run.reject(RequestRefused.noSuchConversation().failure());
+    } else if (isAboveLevel(run)) {
+      run.reject(Failures.of(Failure.Reason.MALFORMED, "it needs a higher feature level"));
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {
       run.reject(Failures.forNow(Failure.Reason.BUSY, "old drafts are being discarded"));
     } else if (run.frame().getChunksCount() > 0 && store.chunks().citesDiscarded(run.frame())) {
@@ -347,6 +349,12 @@ final class Sequencer {
       chain.onRun(run, scheduler.nanoTime());
       review(chain);
     }
+  }
+
+  /** An older device would take it for tampering. An honest one that heard first tries again. */
+  private boolean isAboveLevel(ProposedRun run) {
+    Level active = activeLevel.get();
+    return active.isBelow(Level.NEWEST) && active.isBelow(run.level());
   }
 
   private static UserId sender(ProposedRun run) {

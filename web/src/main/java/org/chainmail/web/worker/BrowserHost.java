@@ -1,6 +1,5 @@
 package org.chainmail.web.worker;
 
-import org.chainmail.protocol.Level;
 import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
 
 import com.google.common.base.Splitter;
@@ -23,6 +22,7 @@ import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.page.PageHost;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.web.js.Browser;
 import org.chainmail.web.js.Promises;
 import org.teavm.jso.browser.Performance;
@@ -63,7 +63,8 @@ final class BrowserHost implements Host, PageHost {
             account.witnesses(),
             store,
             OLDEST_REVOCATIONS,
-            null, Level.NEWEST);
+            null,
+            Level.NEWEST);
     device = new DeviceCore(setup, this);
     tell(device::start);
     tell(device::resume);

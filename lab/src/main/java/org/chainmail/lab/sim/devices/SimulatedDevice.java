@@ -1,13 +1,9 @@
 package org.chainmail.lab.sim.devices;
 
-import org.chainmail.protocol.Level;
-import org.chainmail.protocol.Revocation;
-import org.chainmail.lab.liar.LaterForm;
-import org.chainmail.lab.liar.Lie;
-import java.util.Arrays;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +31,8 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
+import org.chainmail.lab.liar.LaterForm;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.servers.SimulatedAuthority;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
@@ -45,6 +43,8 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Append;
@@ -73,8 +73,8 @@ public final class SimulatedDevice implements Program {
   private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
   private Consumer<DeviceFrame> requestWatcher = _ -> {};
   private boolean restoring;
-private Level supported = Level.NEWEST;
-private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
+  private Level supported = Level.NEWEST;
+  private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
   private String lastHeardFrom = "";
   private final List<Question> questions = new ArrayList<>();
   private final Map<Integer, Question> questionsByNumber = new HashMap<>();
@@ -134,7 +134,9 @@ private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
         site.relay().addresses(),
         site.witnesses().stream().map(witness -> Network.addressOf(witness.name())).toList(),
         store,
-        OLDEST_REVOCATIONS, null, supported);
+        OLDEST_REVOCATIONS,
+        null,
+        supported);
   }
 
   /** As a step, soon. Nothing happens on a device that is down. */
@@ -320,9 +322,13 @@ private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
     laterForms = frame -> form.in(Lie.parse(frame), next).toByteArray();
   }
 
-  /** From its next start, it is of a release that reads one more level. */
+  /** From its next start, it is of a release that reads up to this level. */
+  public void install(Level level) {
+    supported = level;
+  }
+
   public void update() {
-    supported = new Level(supported.number() + 1);
+    install(new Level(supported.number() + 1));
     laterForms = UnaryOperator.identity();
   }
 
@@ -342,7 +348,9 @@ private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
   List<byte[]> asTold(ServerRole sender, String server, byte[] frame) {
     lastHeardFrom = server;
     byte[] recast = sender == ServerRole.RELAY ? laterForms.apply(frame) : frame;
-    return Arrays.equals(recast, frame) ? lies.getOrDefault(sender, List::of).apply(frame) : List.of(recast);
+    return Arrays.equals(recast, frame)
+        ? lies.getOrDefault(sender, List::of).apply(frame)
+        : List.of(recast);
   }
 
   /** The server that sent the newest frame. */

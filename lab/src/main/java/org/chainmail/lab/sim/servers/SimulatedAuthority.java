@@ -139,8 +139,7 @@ public final class SimulatedAuthority {
 
   public void raiseLevel(Level level) {
     if (directory.level().isBelow(level)) {
-      publish(
-          DirectoryChange.newBuilder().addRevocations(Protos.bytes(sign(level).encode())));
+      publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(sign(level).encode())));
     }
   }
 
@@ -153,11 +152,11 @@ public final class SimulatedAuthority {
   }
 
   /** Tells nobody. */
-public Revocation sign(Level level) {
-return level.signedBy(key);
-}
+  public Revocation sign(Level level) {
+    return level.signedBy(key);
+  }
 
-public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
+  public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
     Optional<Rota> old = directory.decrees().rota(role);
     long serial = old.map(Rota::serial).orElse(0L) + 1;
     Rota next = Rota.issue(role, role.name(), people, patienceSeconds, serial, key);

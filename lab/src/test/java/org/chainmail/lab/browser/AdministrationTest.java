@@ -106,7 +106,7 @@ class AdministrationTest extends BrowserTest {
     assertThat(hana.find(".duty")).containsText("You hold Cardiology on call");
     hana.find(".duty").click();
     hana.screenshot("on-call");
-    hana.find("dialog").getByText("Record").click();
+    hana.find("dialog li:has-text('Cardiology')").getByText("Record").click();
     assertThat(hana.find("dialog .findings")).containsText("Backup Dr Bo Lindqvist");
     hana.screenshot("handovers");
 

@@ -1,8 +1,9 @@
 // Getting the user's attention: the tab's title, a screen reader's voice and the desktop.
 
+import * as api from "./api.js";
 import { host } from "./host.js";
 import { go } from "./navigation.js";
-import { isMe, now, redraw, state, unreadIn } from "./state.js";
+import { attempt, isMe, now, state, unreadIn } from "./state.js";
 
 /** How long an urgent message may go unacknowledged before its sender is warned. */
 const SILENCE_MS = 2 * 60_000;
@@ -16,18 +17,21 @@ const SETTLES = / (message|unsent|urgent \d+|silence \d+)$/;
 /** @param {Summary} summary @param {Excerpt} message */
 const keyOf = ({ id }, { index }) => `${id} ${index}`;
 
-/** My urgent messages that have gone unanswered for too long. @param {Summary} summary */
-export const overdue = (summary) =>
-  summary.unanswered.filter(
-    (message) =>
-      now() - message.at > SILENCE_MS && !sessionStorage.getItem(keyOf(summary, message)),
-  );
+/** Whether it takes no entries, and so no acknowledgements. @param {Summary} summary */
+export const takesNoAnswer = ({ hindrance }) => hindrance === "closed" || hindrance === "frozen";
 
-/** Ends the warning in this tab. @param {Summary} summary @param {Excerpt} message */
-export function settleByPhone(summary, message) {
-  sessionStorage.setItem(keyOf(summary, message), "settled");
-  redraw();
-}
+/** My urgent messages that have gone unanswered for too long, or cannot be answered. @param {Summary} summary */
+export const overdue = (summary) =>
+  summary.unanswered.filter(({ at }) => takesNoAnswer(summary) || now() - at > SILENCE_MS);
+
+/**
+ * My own acknowledgement ends the warning on all my devices, and counts as nobody's answer.
+ * @param {Summary} summary @param {Excerpt} message
+ */
+export const settleByPhone = ({ id, head }, { index }) =>
+  attempt(() =>
+    api.conversation(id).send({ text: "", seen: head, saw: [], cites: { kind: "acknowledgement", index } }),
+  );
 
 const isUndecided = () => "Notification" in window && Notification.permission === "default";
 

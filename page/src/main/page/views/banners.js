@@ -6,7 +6,7 @@ import { thisDevice } from "../dialogs/this-device.js";
 import { host } from "../host.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
-import { overdue, settleByPhone } from "../notifications.js";
+import { overdue, settleByPhone, takesNoAnswer } from "../notifications.js";
 import { attempt, isConnecting, state } from "../state.js";
 import { hasUrgentUnsent, unsentIn } from "../unsent.js";
 import { duration, moment, nameOf, names } from "../words.js";
@@ -17,8 +17,9 @@ import { icon } from "../parts.js";
 export function banners() {
   const all = [...state.conversations.values()];
   const elsewhere = all.filter(({ id }) => id !== state.open?.id);
-  const writable = all.filter(({ hindrance }) => hindrance !== "frozen" && hindrance !== "closed");
-  const ignored = writable.flatMap((summary) =>
+  // A fork never mends, so its calls are put away with its alarm.
+  const calling = all.filter((summary) => summary.hindrance !== "frozen" || summary.alarm);
+  const ignored = calling.flatMap((summary) =>
     overdue(summary).map((message) => ({ summary, message })),
   );
   const stuck = elsewhere
@@ -28,7 +29,7 @@ export function banners() {
   const escaped = elsewhere.filter((summary) => summary.went > 0);
   const lacking = elsewhere.filter(({ hindrance }) => hindrance === "withheld");
   return html`<div class="banners">
-    ${first(alarmed, alarm)} ${urgent(writable)} ${first(ignored, silence)} ${first(stuck, unsent)}
+    ${first(alarmed, alarm)} ${urgent(calling)} ${first(ignored, silence)} ${first(stuck, unsent)}
     ${first(escaped, went)} ${first(lacking, withheld)} ${outage()} ${wrongClock()}
     ${state.notices.map(notice)} ${host.banner?.()}
   </div>`;
@@ -62,10 +63,18 @@ function urgent(summaries) {
   const { title, direct } = newest.summary;
   const source = html`from
   ${nameOf(newest.message.sender)}${direct ? nothing : html` in <bdi>${title}</bdi>`}`;
+  const cutOff = owed.filter(({ summary }) => takesNoAnswer(summary));
+  const toPhone = new Map(cutOff.map(({ message: { sender } }) => [sender.user, sender]));
+  const advice = [
+    cutOff.length < owed.length && `Please acknowledge${owed.length > 1 ? " each" : ""}.`,
+    cutOff.length > 0 && `Please phone ${names([...toPhone.values()])}, whom no acknowledgement can reach now.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
   const words =
     owed.length === 1
-      ? html`<b>Urgent</b> ${source}. Please acknowledge.`
-      : html`<b>${owed.length} urgent messages</b>, the newest ${source}. Please acknowledge each.`;
+      ? html`<b>Urgent</b> ${source}. ${advice}`
+      : html`<b>${owed.length} urgent messages</b>, the newest ${source}. ${advice}`;
   return banner("urgent", "urgent", words, () => go(oldest.summary.id, oldest.message.index));
 }
 
@@ -77,7 +86,8 @@ function silence({ summary, message }, more) {
       ? "Nobody has"
       : `Only ${acknowledged} of ${acknowledged + outstanding.length}`;
   const words = html`<b>${who} acknowledged</b> your urgent message of ${moment(message.at)} to
-    <bdi>${summary.title}</bdi>${more}. Phone or page ${names(outstanding) || "them"}.
+    <bdi>${summary.title}</bdi>${more}.
+    ${takesNoAnswer(summary) ? "No acknowledgement can reach you there now." : nothing} Phone or page ${names(outstanding) || "them"}.
     <button class="link" @click=${() => settleByPhone(summary, message)}>
       I have reached them
     </button>`;

@@ -156,7 +156,7 @@ function preview(
     return html`<span class="preview alarm">Frozen after tampering</span>`;
   if (hindrance === "withheld")
     return html`<span class="preview caution">${icon("clock")} A message has not arrived</span>`;
-  if (hindrance === "closed")
+  if (hindrance === "closed" && !urgent)
     return html`<span class="preview caution">Closed after a server failure</span>`;
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;

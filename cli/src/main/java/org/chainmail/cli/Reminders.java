@@ -9,6 +9,8 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
@@ -20,7 +22,8 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
   /** After messages were printed: what still calls for attention, among them or not. */
   void tellReader(Reading reading) {
     if (!action.json) {
-      ConversationReading.Overview overview = reading.overview(conversation.summary().join());
+      Summary summary = conversation.summary().join();
+      ConversationReading.Overview overview = reading.overview(summary);
       List<Message> owed = overview.annotations().owedBy(device.user());
       if (!owed.isEmpty()) {
         action.tell(
@@ -33,6 +36,10 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
                 .formatted(overview.unread().unchecked()));
       }
       List<Message> awaited = overview.annotations().awaitedBy(device.user());
+      if (summary.status().waitingFor().contains(Status.Wait.SUCCESSOR)
+          && owed.size() + awaited.size() > 0) {
+        action.tell("No acknowledgement gets through while this conversation is closed, so phone.");
+      }
       if (!awaited.isEmpty()) {
         action.tell("Not everyone has acknowledged your urgent " + Spans.ofEach(awaited) + ".");
       }

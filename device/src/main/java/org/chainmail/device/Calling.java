@@ -92,9 +92,6 @@ record Calling(Called called, MessageSource part, StoredEntry saved, SendId send
 
   /** Readers count nobody's answer to their own call, so it must not end the call's wakings. */
   private boolean isOwn(Citation cited) {
-    return part.parts().stream()
-        .flatMap(id -> part.of(id).tryBetween(cited.index(), cited.index()).stream())
-        .flatMap(items -> Item.messagesIn(items).stream())
-        .anyMatch(message -> cited.matches(message) && message.author().equals(called.author()));
+    return part.isBy(called.author(), cited);
   }
 }

@@ -11,6 +11,7 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
@@ -191,6 +192,11 @@ public final class ConversationHistory implements MessageSource {
       fetching = true;
       from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
     }
+  }
+
+  @Override
+  public List<Unsent> unsent() {
+    return new ConversationCore(id, parts).unsent();
   }
 
   @Override

@@ -31,13 +31,21 @@ record Outboxes(DeviceCore device, Unfinished unfinished) {
     for (Unsent unsent : conversation.unsent()) {
       Content content =
           Content.in(unsent.payload()).orElse(Content.of(unsent.payload().toString()));
-      if (content.isAcknowledgement() || !content.isRemark()) {
+      if (!content.isRemark() || answersColleague(content, conversation)) {
         all.add(unsent(unsent, content));
       }
     }
     all.addAll(overruled(conversation));
     unfinished.messagesOf(conversation).forEach(message -> all.add(waiting(message)));
     return all;
+  }
+
+  /** Nobody waits for the acknowledgement by which the user settles a call of their own. */
+  private boolean answersColleague(Content remark, ConversationCore conversation) {
+    return remark.isAcknowledgement()
+        && !conversation
+            .history()
+            .isBy(device.signer().certificate().subject(), remark.cites().orElseThrow());
   }
 
   private static List<Shown.Outgoing> overruled(ConversationCore conversation) {

@@ -8,11 +8,15 @@ import java.util.Set;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Unread;
 import org.chainmail.client.store.Recent;
@@ -114,6 +118,7 @@ final class Presenter {
         overview.last().map(excerpts::of).orElse(null),
         newest(annotations.owedBy(session.user())).stream().map(excerpts::of).toList(),
         newest(annotations.awaitedBy(session.user())).stream()
+            .filter(it -> !annotations.isSettledByAuthor(it) && !isBeingSettled(it, conversation))
             .map(it -> unanswered(it, excerpts))
             .toList(),
         outbox.size() - refused.size() - went - unknown,
@@ -126,6 +131,11 @@ final class Presenter {
         summary.successor().map(ConversationId::toString).orElse(null),
         earlierParts(id).stream().map(ConversationId::toString).toList(),
         !summary.calls(session.user()));
+  }
+
+  private static boolean isBeingSettled(Message call, ConversationCore conversation) {
+    SendId remark = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call).remarkId();
+    return conversation.unsent().stream().map(Unsent::id).anyMatch(remark::equals);
   }
 
   private List<ConversationId> earlierParts(ConversationId id) {
@@ -201,9 +211,24 @@ final class Presenter {
     long revision =
         readings.of(conversation.id()).revision()
             + device.addressBook().revision()
-            + summary.duty().map(duty -> duty.handoverSerial() + duty.rota().serial()).orElse(0L);
+            + summary
+                .duty()
+                .map(
+                    duty ->
+                        duty.handoverSerial()
+                            + duty.rota().serial()
+                            + (callsBeingPassedOn(conversation) << Integer.SIZE))
+                .orElse(0L);
     return new Shown.Page(
         from, through, rows, detail(summary, outboxes.of(conversation), revision, knownMembers));
+  }
+
+  /** They change rows before they land. The count falls too, so it has bits of its own. */
+  private static long callsBeingPassedOn(ConversationCore conversation) {
+    return conversation.unsent().stream()
+        .flatMap(send -> Content.in(send.payload()).flatMap(Content::cites).stream())
+        .filter(cited -> cited.kind() == Citation.Kind.ESCALATED)
+        .count();
   }
 
   private static Shown.@Nullable Succession succession(

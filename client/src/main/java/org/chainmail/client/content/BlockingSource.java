@@ -8,6 +8,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.protocol.ConversationId;
 
@@ -62,6 +63,11 @@ final class BlockingSource implements MessageSource {
     if (fetch.isDone() && device.isOnline()) {
       fetch = conversation.from(index, 1);
     }
+  }
+
+  @Override
+  public List<Unsent> unsent() {
+    return Pages.await(conversation.unsent());
   }
 
   @Override

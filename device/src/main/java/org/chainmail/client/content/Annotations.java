@@ -17,6 +17,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
@@ -47,6 +48,7 @@ public final class Annotations {
   private long oldThrough = -1;
   private long knownToSuccessor = Long.MAX_VALUE;
   private Optional<Duty> duty = Optional.empty();
+  private List<SendId> backupsUnsent = List.of();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
@@ -174,6 +176,14 @@ public final class Annotations {
     this.oldThrough = oldThrough;
   }
 
+  /**
+   * On the device of a role's backup, the sends that have not landed. A call that this device has
+   * passed on to its own user calls them, even while the relay takes no remark to that effect.
+   */
+  public synchronized void setBackupsUnsent(List<SendId> sends) {
+    backupsUnsent = sends;
+  }
+
   /** The version that stands in its place. It may lie in another part, or before it. */
   public synchronized Optional<Message> successorOf(Message message) {
     return corrections.successorOf(message);
@@ -238,7 +248,7 @@ public final class Annotations {
    */
   public synchronized boolean isEscalated(Message message) {
     for (Message version = callsRole(message) ? message : null; version != null; ) {
-      if (remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
+      if (isPassedOn(version)) {
         return true;
       }
       version =
@@ -248,6 +258,22 @@ public final class Annotations {
               .orElse(null);
     }
     return false;
+  }
+
+  private boolean isPassedOn(Message call) {
+    Citation passing = Citation.of(Citation.Kind.ESCALATED, call);
+    return remarks.containsKey(passing) || backupsUnsent.contains(passing.remarkId());
+  }
+
+  /** Whether its author acknowledged it, having reached people in another way. It is no answer. */
+  public synchronized boolean isSettledByAuthor(Message call) {
+    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
+        .anyMatch(answer -> answer.author().equals(call.author()));
+  }
+
+  /** False if the first answer settles it, or a correction has: the silent are then not listed. */
+  synchronized boolean awaitsEveryone(Message call) {
+    return successorOf(call).isEmpty() && !callsRole(call);
   }
 
   private boolean isAnswered(Message call) {
@@ -266,8 +292,7 @@ public final class Annotations {
             && standing.index() < message.index();
     for (Message version = standing; !landedFirst && !version.hash().equals(message.hash()); ) {
       version = predecessorOf(version).orElse(message);
-      if (isAnswered(version)
-          || remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
+      if (isAnswered(version) || isPassedOn(version)) {
         return Optional.empty();
       }
     }

@@ -75,7 +75,7 @@ public sealed interface Caution {
     }
     Acknowledgements answers = annotations.acknowledgementsOf(message);
     if (answers.expected() > 0) {
-      all.add(new Tally(answers));
+      all.add(new Tally(answers, annotations.awaitsEveryone(message)));
     }
     if (annotations.isEscalated(message)) {
       all.add(Plain.ESCALATED);
@@ -301,9 +301,13 @@ public sealed interface Caution {
     }
   }
 
-  record Tally(Acknowledgements answers) implements Drawn {
+  record Tally(Acknowledgements answers, boolean awaitsEveryone) implements Drawn {
     @Override
     public String phrase(LongFunction<String> time) {
+      if (!awaitsEveryone && !answers.given().isEmpty()) {
+        return "acknowledged by "
+            + String.join(", ", answers.given().stream().map(it -> it.author().name()).toList());
+      }
       String count =
           "acknowledged by %d of %d".formatted(answers.given().size(), answers.expected());
       List<String> silent = new ArrayList<>();

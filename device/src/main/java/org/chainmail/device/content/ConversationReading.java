@@ -13,6 +13,7 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
@@ -327,6 +328,10 @@ public class ConversationReading {
                 user -> !summary.unconfirmed().contains(user) && !summary.isOnlyKeeper(user)),
             annotator.recent().oldThrough(nowMillis),
             summary.duty());
+    boolean isBackup = summary.duty().filter(role -> role.nextCalled().contains(me)).isPresent();
+    annotator
+        .annotations()
+        .setBackupsUnsent(isBackup ? source.unsent().stream().map(Unsent::id).toList() : List.of());
     return annotator.annotations();
   }
 }

@@ -5,8 +5,11 @@ import java.util.Optional;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /** One conversation as a reader gets it: from a core at once, or from another thread by waiting. */
 public interface MessageSource {
@@ -33,10 +36,21 @@ public interface MessageSource {
   /** The parts into which restores have divided it, as far as the device has them, oldest first. */
   List<ConversationId> parts();
 
+  /** What this device has written, in any part, that is not on the chain. */
+  List<Unsent> unsent();
+
   ReadMark readMark();
 
   /** True if that changed it. */
   boolean addToReadMark(ReadMark more);
+
+  /** Whether the device has the cited message, in any part, and that user wrote it. */
+  default boolean isBy(UserId author, Citation cited) {
+    return parts().stream()
+        .flatMap(id -> of(id).tryBetween(cited.index(), cited.index()).stream())
+        .flatMap(items -> Item.messagesIn(items).stream())
+        .anyMatch(message -> cited.matches(message) && message.author().equals(author));
+  }
 
   default Optional<Message> messageAt(long index) {
     return index < 0

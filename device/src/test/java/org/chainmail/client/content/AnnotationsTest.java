@@ -216,6 +216,17 @@ class AnnotationsTest {
     assertThat(roll.oldThrough(NOW + RecentMessages.SHIFT.toMillis() + 1)).isEqualTo(4);
   }
 
+  @Test
+  void anAnswerToACorrectedCallIsNotCountedAsEveryonesAnswer() {
+    admit(0, "doctor", "ann", "ben", "cleo");
+    Message call = add(1, "doctor", Content.of("5000 units").asUrgent());
+    add(2, "ben", Content.acknowledging(call));
+    add(3, "doctor", correcting(call, "1000 units"));
+
+    assertThat(Caveats.of(call, annotations, Long::toString))
+        .containsExactly("CORRECTED: #3 stands instead", "acknowledged by ben");
+  }
+
   private Annotations fresh() {
     return new Annotations(index -> Optional.ofNullable(chain.get(index)));
   }

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.ConversationId;
@@ -49,6 +51,26 @@ final class Hospital implements AutoCloseable {
 
   LocalCluster cluster() {
     return cluster;
+  }
+
+  /** From backups that are made now. Every shard is then closed. */
+  void restoreEveryNode() throws IOException {
+    Path backups = Files.createTempDirectory(dir, "backups");
+    try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
+      for (Server node : cluster.nodes()) {
+        String to = backups.resolve(node.name()).toString();
+        admin.send(
+            List.of(node.address()),
+            ClusterCommand.newBuilder().setBackupTo(to).build(),
+            Chromium.PATIENCE);
+      }
+    }
+    cluster.nodes().forEach(Server::kill);
+    for (Server node : cluster.nodes()) {
+      MoreFiles.deleteRecursively(node.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
+      Files.move(backups.resolve(node.name()), node.dataDir());
+    }
+    cluster.start(cluster.nodes());
   }
 
   Server leaderOf(ConversationId conversation) {

@@ -266,6 +266,26 @@ class OrdersTest extends WardTest {
         .isEqualTo(0);
   }
 
+  @Test
+  void havingReachedThemIsRememberedInEveryTabAndOnEveryDevice() throws IOException {
+    nadia.say(ward, Content.of("Bed 4: chest pain").asUrgent());
+    Tab second = browse(nadia);
+    Tab tablet = browse(enrol(nadia.device().user().name(), "Nadia Karim"));
+    for (Tab each : List.of(tab, second, tablet)) {
+      each.page().clock().setFixedTime(Instant.now().plusSeconds(180).toEpochMilli());
+      assertThat(each.find(".banner.urgent")).containsText("Nobody has acknowledged");
+    }
+    nadia.goOffline();
+
+    tab.press("I have reached them");
+
+    assertThat(second.find(".banner.urgent")).hasCount(0);
+    assertThat(second.line("Triage")).containsText("chest pain");
+    nadia.comeBack();
+    assertThat(tablet.find(".banner.urgent")).hasCount(0);
+    assertThat(browse(oscar).find(".banner.urgent")).containsText("Please acknowledge");
+  }
+
   /** One that looks old makes a device ask the time. Unprompted, that takes up to a minute. */
   private void haveANewHeadSigned() throws IOException {
     Certificate lost = enrol("mislayer", "Moss Layer").device().certificate();

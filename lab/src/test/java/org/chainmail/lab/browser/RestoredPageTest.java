@@ -6,7 +6,9 @@ import com.microsoft.playwright.Locator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.content.Content;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -92,6 +94,25 @@ class RestoredPageTest extends BrowserTest {
     hers.keys("m");
 
     assertThat(hers.composer()).hasValue("0.5 mg");
+  }
+
+  @Test
+  void anOpenCallStaysInSightWhileItsShardIsClosedAndBothSidesAreToldToPhone() throws Exception {
+    Clinician ada = enrol("Ada Stone");
+    Clinician ben = enrol("Ben Weber");
+    ada.say(ada.found("Ward 7", ben), Content.of("Bed 4: chest pain").asUrgent());
+    Tab hers = browse(ada);
+    Tab his = browse(ben);
+    assertThat(his.find(".banner.urgent")).containsText("Please acknowledge");
+
+    hospital.restoreEveryNode();
+
+    assertThat(hers.line("Ward 7")).containsText("Closed after a server failure");
+    assertThat(hers.find(".banner.urgent")).containsText(Pattern.compile("Phone or page .Ben"));
+    assertThat(his.find(".banner.urgent")).containsText(Pattern.compile("phone .Ada"));
+    assertThat(his.line("Ward 7")).containsText("chest pain");
+    hers.screenshot("closed-caller");
+    his.screenshot("closed-called");
   }
 
   private void announceRestore(ConversationId ward) throws IOException {

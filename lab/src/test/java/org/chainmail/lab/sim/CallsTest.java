@@ -24,6 +24,8 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sister calls a role which the doctor holds, and of which the nurse is the backup. */
 class CallsTest extends DisasterWard {
@@ -215,6 +217,29 @@ class CallsTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(messagesOn(tablet, thread)).map(RestorableWard::words).containsExactly("Bed 9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBackupIsCalledWhileTheShardIsClosedAndStaysCalledOnceItIsResumed(boolean callIsLost) {
+    List<Long> beforeTheCall = relay.backUp();
+    write(sister, Content.of("Bed 1").asUrgent());
+    write(sister, Content.of("Bed 2").asUrgent());
+    write(doctor, Content.acknowledging(saying("Bed 2")));
+    loseAllSince(callIsLost ? beforeTheCall : relay.backUp());
+    assertThat(calledBy("Bed 1")).containsOnly(doctor.user());
+
+    world.runFor(PATIENCE.plusMinutes(1));
+
+    Message call = saying("Bed 1");
+    assertThat(calledBy("Bed 1")).containsOnly(doctor.user(), nurse.user());
+    assertThat(calledBy("Bed 2")).isEmpty();
+    assertThat(from(call, sister).isEscalated(call)).as("the caller cannot know that").isFalse();
+
+    resume();
+    assertThat(calledBy("Bed 1")).containsOnly(doctor.user(), nurse.user());
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(from(call, sister).isEscalated(call)).isTrue();
   }
 
   private void changeMembers(List<UserId> removed, List<Control.Seat> added) {

@@ -134,6 +134,7 @@ public final class AuthorityServer implements AutoCloseable {
   private void refresh() {
     authority.signHead();
     authority.ledger().devices.save();
+    desk.levels.devices.save();
   }
 
   /** Devices send nothing on such a head, so a corrected clock must not wait for the next. */

@@ -17,6 +17,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
@@ -47,6 +48,7 @@ final class Desk {
     AuthorityReply.Builder make() throws IOException;
   }
 
+  final LevelDesk levels;
   private final Authority authority;
   private final DeviceDesk devices;
   private final StaffDesk staff;
@@ -61,6 +63,7 @@ final class Desk {
     this.devices = devices;
     this.staff = new StaffDesk(authority, advertised);
     this.copies = copies;
+    this.levels = new LevelDesk(authority);
   }
 
   /** The peer is null for a guest. */
@@ -112,6 +115,12 @@ final class Desk {
             ? changeBeforeServersRun(request, peer, certify)
             : change(request, peer, certify);
       }
+      case LEVELS -> reply.setLevels(levels.report(request.getLevels()));
+      case RAISE_LEVEL -> {
+        levels.approve(request.getRaiseLevel());
+        yield change(
+            request, peer, () -> raiseLevel(new Level(request.getRaiseLevel().getLevel()), peer));
+      }
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
       case HAND_OVER -> {
@@ -159,6 +168,7 @@ final class Desk {
 
   void onClosed(Connection connection) {
     copies.followers.left(connection);
+    levels.onClosed(connection);
     staff.onClosed(connection);
   }
 
@@ -254,10 +264,17 @@ final class Desk {
         .forEach(
             device ->
                 authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
+    levels.onFollow(follow, connection, mirror);
     return copies.feed(follow, connection, mirror).toBuilder()
         .addAllWitnesses(devices.directions().getWitnessesList())
         .addAllNamedWitnesses(devices.namedWitnesses())
         .build();
+  }
+
+  private AuthorityReply.Builder raiseLevel(Level level, Certificate operator) throws IOException {
+    LOG.info("{} orders feature {}", operator, level);
+    authority.raiseLevel(level);
+    return AuthorityReply.newBuilder().setDone(true);
   }
 
   private AuthorityReply.Builder takeBack(HandBack lost, Certificate peer) throws IOException {

@@ -53,12 +53,14 @@ final class Ledger implements AutoCloseable {
             issuer.anchor(),
             DirectoryLog.OnDamage.REFUSE,
             (change, after) -> apply(DirectoryChange.parseFrom(change), after));
+    log.markLevel(directory.level());
     devices.load();
   }
 
   /** All or none, even through a crash. */
   synchronized void commit(List<DirectoryChange.Builder> step) throws IOException {
     List<DirectoryChange> records = ChangeParts.number(step).stream().map(seals::seal).toList();
+    log.markLevel(DirectoryLog.levelIn(records));
     log.append(records.stream().map(DirectoryChange::toByteArray).toList());
     records.forEach(countersigner::beforeApplying);
     records.forEach(record -> apply(record, log.end()));

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       ProcessCommands.Start.class,
       ProcessCommands.Stop.class,
       ProcessCommands.Restart.class,
+      LevelCommand.class,
       ProcessCommands.Create.class,
       ClusterCommands.Initialize.class,
       ClusterCommands.Add.class,

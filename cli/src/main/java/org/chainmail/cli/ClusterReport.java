@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.chainmail.cli.ClusterHealth.replicaNodes;
 
 import com.google.common.base.Ascii;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
@@ -18,6 +20,7 @@ import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.wire.directory.LevelSupport;
 
 /**
  * A cluster's status, for people and for scripts.
@@ -25,9 +28,14 @@ import org.chainmail.consensus.admin.ShardStatus;
  * @param servers those in the cluster's folder, if the command was given one
  * @param problems why each of those that runs and serves nobody does not, by name
  */
-record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, String> problems) {
+record ClusterReport(
+    ClusterStatus status, List<Server> servers, Map<String, String> problems, LevelReport levels) {
   ClusterReport(ClusterStatus status, List<Server> servers) {
-    this(status, servers, problemsOf(servers));
+    this(status, servers, Optional.empty());
+  }
+
+  ClusterReport(ClusterStatus status, List<Server> servers, Optional<LevelSupport> support) {
+    this(status, servers, problemsOf(servers), new LevelReport(status, support));
   }
 
   private static Map<String, String> problemsOf(List<Server> servers) {
@@ -53,6 +61,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                     server ->
                         process(new JsonObject().put("id", server.name()), Optional.of(server))
                             .put("up", server.isUp())
+                            .put("release", levels.releaseOf(server.name()).orElse(null))
                             .put("problem", problems.get(server.name())))
                 .toList())
         .put(
@@ -63,6 +72,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                 .toList())
         .put("awaited", status.getAwaitedList())
         .put("waits_for", status.getWaitsFor().isEmpty() ? null : status.getWaitsFor())
+        .put("levels", levels.json())
         .put("lacks_room", status.getLacksRoom())
         .put("ready", status.getReady())
         .put("settled", status.getSettled());
@@ -71,7 +81,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
   @Override
   public String toString() {
     TextTable nodes =
-        new TextTable("SERVER", "STATE", "ZONE", "JOB", "ADDRESS", "LEADS", "REPLICAS", "PID");
+        new TextTable(
+            "SERVER", "STATE", "ZONE", "JOB", "ADDRESS", "LEADS", "REPLICAS", "PID", "RELEASE");
     for (Node node : nodes()) {
       String name = node.spec.getName();
       nodes.add(
@@ -82,7 +93,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
           ClusterAdmin.addressOf(node.spec),
           health().count(shard -> shard.getLeader().equals(name)),
           health().count(shard -> replicaNodes(shard).contains(name)),
-          node.local.map(ClusterReport::pid).orElse(""));
+          node.local.map(ClusterReport::pid).orElse(""),
+          levels.releaseOf(name).orElse(""));
     }
     services()
         .forEach(
@@ -95,7 +107,26 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                     s.address(),
                     "",
                     "",
-                    pid(s)));
+                    pid(s),
+                    levels.releaseOf(s.name()).orElse("")));
+    Set<String> shown =
+        Stream.concat(nodes().stream().map(it -> it.spec.getName()), services().map(Server::name))
+            .collect(toSet());
+    for (String name : levels.servers()) {
+      if (!shown.contains(name)) {
+        Optional<String> release = levels.releaseOf(name);
+        nodes.add(
+            name,
+            release.isPresent() ? "up" : "NOT FOLLOWING",
+            "",
+            "",
+            "",
+            "",
+            "",
+            "",
+            release.orElse(""));
+      }
+    }
     TextTable shards = new TextTable("SHARD", "LEADER", "REPLICAS", "NOTE");
     for (ShardStatus shard : status.getShardsList()) {
       shards.add(
@@ -108,7 +139,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
         + remedy()
         + "\n\n"
         + nodes
-        + (status.getShardsCount() == 0 ? "" : "\n\n" + shards);
+        + (status.getShardsCount() == 0 ? "" : "\n\n" + shards)
+        + levels.sentence().map(it -> "\n\n" + it).orElse("");
   }
 
   private ClusterHealth health() {
@@ -251,6 +283,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
   private JsonObject json(Node node) {
     return process(new JsonObject().put("id", node.spec.getName()), node.local)
         .put("up", node.up)
+        .put("release", levels.releaseOf(node.spec.getName()).orElse(null))
         .put("problem", problems.get(node.spec.getName()))
         .put("zone", node.spec.getZone())
         .put("job", job(node))

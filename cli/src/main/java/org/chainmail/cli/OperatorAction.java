@@ -10,6 +10,7 @@ import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
+import org.chainmail.frames.Addresses;
 import org.chainmail.wire.identity.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -48,8 +49,14 @@ abstract class OperatorAction extends Action {
     }
 
     ClusterReport report(ClusterStatus status) {
+      List<HostAndPort> authority =
+          target instanceof Target.Folder(var cluster)
+              ? List.of(cluster.authorityServer().address())
+              : status.getAuthorityList().stream().map(Addresses::parse).toList();
       return new ClusterReport(
-          status, target instanceof Target.Folder(var cluster) ? cluster.servers() : List.of());
+          status,
+          target instanceof Target.Folder(var cluster) ? cluster.servers() : List.of(),
+          admin.levels(authority, STATUS_LIMIT));
     }
 
     private List<HostAndPort> nodes() {

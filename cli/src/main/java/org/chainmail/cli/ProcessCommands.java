@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +70,9 @@ final class ProcessCommands {
     }
   }
 
-  @Command(name = "restart", description = "Restart the running nodes one at a time.")
+  @Command(
+      name = "restart",
+      description = "Restart the running servers one at a time, on this release.")
   static final class Restart extends OnServer {
     @Override
     public Integer call() throws IOException {
@@ -82,11 +85,22 @@ final class ProcessCommands {
         }
       }
       cluster.awaitSettled();
-      for (Server node : cluster.nodes().stream().filter(Server::isUp).toList()) {
-        node.stop();
-        cluster.start(List.of(node));
+      // The authority comes last because it serves the page, which browsers then take up.
+      for (Server server :
+          Iterables.concat(
+              cluster.witnesses(), cluster.nodes(), List.of(cluster.authorityServer()))) {
+        if (!server.isUp()) {
+          continue;
+        }
+        server.stop();
+        cluster.start(List.of(server));
         cluster.awaitSettled();
-        show(node, cluster.awaitServing(node));
+        Optional<String> problem = cluster.awaitServing(server);
+        show(server, problem);
+        if (problem.isPresent()) {
+          tell("The rest were left running. Repeat this once " + server + " serves.");
+          return Exit.PENDING;
+        }
       }
       return Exit.DONE;
     }

@@ -52,6 +52,11 @@ final class Typed {
 
   /** Ends the input, waits for the command, and checks its exit status. */
   Typed exitsWith(int status) {
+    assertThat(exitStatus()).as("%s%n%s", words, err()).isEqualTo(status);
+    return this;
+  }
+
+  int exitStatus() {
     try {
       process.getOutputStream().close();
       assertThat(process.waitFor(PATIENCE)).as("%s ended: %s", words, err()).isTrue();
@@ -60,8 +65,7 @@ final class Typed {
     } finally {
       process.destroyForcibly();
     }
-    assertThat(process.exitValue()).as("%s%n%s", words, err()).isEqualTo(status);
-    return this;
+    return process.exitValue();
   }
 
   Typed succeeds() {

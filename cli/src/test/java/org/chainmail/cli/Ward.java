@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -21,14 +22,41 @@ final class Ward implements AutoCloseable {
 
   private static final Path LAUNCHER = Path.of(System.getProperty("release"), "chainmail");
 
+  private static final int NO_HISTORY = 3;
+
   /** Three for each of five servers. This process keeps them while the cluster is down. */
   private final int firstPort = Ports.freeBlock(15);
 
   private final Path folder;
+  private final Path launcher;
   private final Queue<Typed> started = new ConcurrentLinkedQueue<>();
 
   Ward(Path folder) {
+    this(folder, LAUNCHER);
+  }
+
+  private Ward(Path folder, Path launcher) {
     this.folder = folder;
+    this.launcher = launcher;
+  }
+
+  /**
+   * The same cluster and devices, driven by the last release. Building that takes a minute, once.
+   */
+  Ward onPreviousRelease() {
+    Typed build = new Typed(new ProcessBuilder("../upgrade/previous-release"), folder);
+    assumeTrue(build.exitStatus() != NO_HISTORY, build::err);
+    return new Ward(folder, Path.of(build.succeeds().out().strip()));
+  }
+
+  /** Stops a server, and starts it on this release. */
+  void takeOver(String server) {
+    onCluster("cluster", "stop", server).succeeds();
+    onCluster("cluster", "start", server).succeeds();
+  }
+
+  void awaitSettled() {
+    onCluster("cluster", "status", "--settled=120").succeeds();
   }
 
   Path dir() {
@@ -52,17 +80,17 @@ final class Ward implements AutoCloseable {
 
   /** The locale is the hardest one for Unicode, and the home folder is the test's own. */
   Typed type(String... words) {
-    return run(Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(words)).toList());
+    return run(Stream.concat(Stream.of(launcher.toString()), Stream.of(words)).toList());
   }
 
   /** A program that is given the launcher, and a device's folder, as its last arguments. */
   Typed bot(String device, String... words) {
-    return run(List.of(with(words, LAUNCHER.toString(), WAIT, "--home", home(device).toString())));
+    return run(List.of(with(words, launcher.toString(), WAIT, "--home", home(device).toString())));
   }
 
   Typed withPhrase(String phrase, String... words) {
     return run(
-        Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(with(words, WAIT))).toList(),
+        Stream.concat(Stream.of(launcher.toString()), Stream.of(with(words, WAIT))).toList(),
         Map.of("CHAINMAIL_PHRASE", phrase));
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,10 @@ import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.GetLevels;
+import org.chainmail.wire.directory.AuthorityCall;
+import org.chainmail.wire.directory.LevelSupport;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.RelayFrame;
@@ -92,6 +97,23 @@ public final class ClusterAdmin implements AutoCloseable {
         .orElseThrow();
   }
 
+  /** Empty if the authority does not answer in time, or runs a release that has no levels. */
+  public Optional<LevelSupport> levels(List<HostAndPort> authority, Duration limit) {
+    if (authority.isEmpty()) {
+      return Optional.empty();
+    }
+    return AuthorityCall.start(
+            loop,
+            operator.anchor(),
+            authority,
+            operator.signer(),
+            AuthorityRequest.newBuilder().setLevels(GetLevels.getDefaultInstance()))
+        .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+        .handle(
+            (reply, _) -> Optional.ofNullable(reply).map(it -> new LevelSupport(it.getLevels())))
+        .join();
+  }
+
   private static long nodesUp(ClusterStatus status) {
     return status.getNodesList().stream().filter(NodeStatus::getUp).count();
   }
@@ -131,16 +153,20 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private static final class Answer implements FrameHandler {
     private final CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
+    private List<String> authority = List.of();
 
     @Override
     public void onFrame(ByteBuf bytes) throws IOException {
       RelayFrame frame = RelayFrame.parseFrom(bytes.nioBuffer());
+      if (frame.hasWelcome()) {
+        authority = frame.getWelcome().getAuthorityList();
+      }
       if (frame.getRequest() != REQUEST) {
         return;
       }
       ClusterReply reply = ClusterReply.parseFrom(frame.getClusterReply());
       if (reply.hasStatus()) {
-        status.complete(reply.getStatus());
+        status.complete(reply.getStatus().toBuilder().addAllAuthority(authority).build());
       } else {
         String reason = frame.hasFailure() ? frame.getFailure().getDetail() : reply.getError();
         status.completeExceptionally(new ClusterException(reason));

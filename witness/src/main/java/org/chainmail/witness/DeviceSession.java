@@ -18,6 +18,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.RevocationHead;
@@ -77,6 +78,7 @@ final class DeviceSession implements FrameHandler {
   private long[] bookmarks;
 
   private boolean greeted;
+  private Level supported = Level.NEWEST;
   private boolean joined;
   private boolean started;
   private int postsThisRound;
@@ -121,6 +123,7 @@ final class DeviceSession implements FrameHandler {
     Post post = Post.parseFrom(Protos.inPlace(ByteBufUtil.getBytes(frame)));
     requireWithinLimits(post);
     if (!joined) {
+      supported = Level.stated(post.getSupportedLevel());
       joined = true;
       revocationsSent = Protos.index(post.getRevocationsFrom());
       if (post.getBookmarksCount() == bookmarks.length) {
@@ -321,7 +324,11 @@ final class DeviceSession implements FrameHandler {
   }
 
   private void send(Bulletin.Builder heading) {
-    if (!connection.isClear() && connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
+    Level active = rounds.directory().level();
+    if (supported.isBelow(active)) {
+      // No relay serves it, so news of a head would look like an entry being withheld.
+      connection.close(Disconnect.outdated(active));
+    } else if (!connection.isClear() && connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       close(Disconnect.Reason.BUSY, "the device reads too slowly");
     } else {
       connection.send(List.of(Protos.bytes(encode(heading.build()))));

@@ -295,6 +295,7 @@ public final class WitnessRounds
         Post.newBuilder()
             .putAllRoles(rolesToPost())
             .setRevocationsFrom(chains.revocationCount())
+            .setSupportedLevel(chains.supportedLevel().number())
             .addAllBookmarks(reconciler.bookmarks())
             .build()
             .toByteArray());

@@ -13,6 +13,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Endorsement;
@@ -69,7 +70,7 @@ final class Outpost implements FrameHandler {
   }
 
   void post(Post post) {
-    connection.send(post);
+    connection.send(post.toBuilder().setSupportedLevel(Level.NEWEST.number()).build());
   }
 
   void post(Report.Builder report) {

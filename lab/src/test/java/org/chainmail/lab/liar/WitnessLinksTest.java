@@ -21,6 +21,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -52,7 +53,7 @@ class WitnessLinksTest extends Story {
         crowd.put(new Peer(hospital.enrol(user, user).signer()), user);
       }
     }
-    crowd.keySet().forEach(device -> device.connection.send(Post.getDefaultInstance()));
+    crowd.keySet().forEach(device -> device.connection.send(newPost().build()));
 
     crowd.forEach(
         (device, user) ->
@@ -96,7 +97,7 @@ class WitnessLinksTest extends Story {
 
   private Peer returning(List<Long> bookmarks) {
     Peer device = new Peer(hospital.signerOf(bob));
-    device.connection.send(Post.newBuilder().addAllBookmarks(bookmarks).build());
+    device.connection.send(newPost().addAllBookmarks(bookmarks).build());
     return device;
   }
 
@@ -117,7 +118,7 @@ class WitnessLinksTest extends Story {
     awaitConfirmed(alice, say(alice, "stop dose").index());
     Peer slow = new Peer(hospital.signerOf(bob));
     ByteString id = Protos.bytes(ward);
-    slow.connection.send(Post.newBuilder().addAsks(id).addLags(id).build());
+    slow.connection.send(newPost().addAsks(id).addLags(id).build());
 
     assertThat(get(slow.dossier).getReceiptsList()).isNotEmpty();
     assertThat(get(slow.dossier).getSignedHeadsList()).isEmpty();
@@ -137,7 +138,7 @@ class WitnessLinksTest extends Story {
             .toList();
     for (List<Report> some : Lists.partition(reports, 100)) {
       outpost.post(
-          Post.newBuilder()
+          newPost()
               .addAllReports(some)
               .setSignature(Protos.bytes(new byte[Ed25519.SIGNATURE_BYTES]))
               .build());
@@ -180,5 +181,9 @@ class WitnessLinksTest extends Story {
     public void onClose(Disconnect why) {
       closed.complete(why);
     }
+  }
+
+  private static Post.Builder newPost() {
+    return Post.newBuilder().setSupportedLevel(Level.NEWEST.number());
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.frames.identity.TrustAnchor;
@@ -32,11 +33,20 @@ public final class AuthorityCall {
       throws IOException {
     EventLoopGroup group = Transport.newGroup("authority-call", 1);
     try {
-      WebSocketClient client = new WebSocketClient(group, anchor, ServerRole.AUTHORITY);
-      return AuthorityLink.await(
-          AuthorityLink.askOnce(client, addresses, signer, Route.DIRECT, request));
+      return AuthorityLink.await(start(group, anchor, addresses, signer, request));
     } finally {
       Transport.shutDown(group);
     }
+  }
+
+  /** The same, on the caller's threads and without waiting. */
+  public static CompletableFuture<AuthorityReply> start(
+      EventLoopGroup group,
+      TrustAnchor anchor,
+      List<HostAndPort> addresses,
+      @Nullable Signer signer,
+      AuthorityRequest.Builder request) {
+    WebSocketClient client = new WebSocketClient(group, anchor, ServerRole.AUTHORITY);
+    return AuthorityLink.askOnce(client, addresses, signer, Route.DIRECT, request);
   }
 }

@@ -21,6 +21,7 @@ import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
@@ -34,6 +35,7 @@ import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.GetLevels;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.ListRoles;
 import org.chainmail.wire.authority.NameKeeper;
@@ -41,6 +43,7 @@ import org.chainmail.wire.authority.OpenWakings;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Orders;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.RaiseLevel;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.authority.SiteSettings;
@@ -219,6 +222,21 @@ public final class AuthorityClient implements AutoCloseable {
         AuthorityRequest.newBuilder()
             .setAnnounceRestore(
                 AnnounceRestore.newBuilder().putAllSuccessorShards(successorShards)));
+  }
+
+  /** With {@code afresh}, every server is first asked again, which takes seconds if one is down. */
+  public LevelSupport levels(boolean afresh) throws IOException {
+    return new LevelSupport(
+        ask(AuthorityRequest.newBuilder().setLevels(GetLevels.newBuilder().setAfresh(afresh)))
+            .getLevels());
+  }
+
+  /** For good. Refused if a server is down or lacks the level, or if more devices than these do. */
+  public void raiseLevel(Level level, int mostShutOut) throws IOException {
+    ask(
+        AuthorityRequest.newBuilder()
+            .setRaiseLevel(
+                RaiseLevel.newBuilder().setLevel(level.number()).setMostShutOut(mostShutOut)));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

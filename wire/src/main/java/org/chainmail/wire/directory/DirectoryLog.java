@@ -13,8 +13,11 @@ import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * authority's, byte for byte, so any of them can stand in for it. Thread-safe.
  *
  * <pre>
- * file   = version, SHA-256(trust anchor), record...
+ * file   = feature level, SHA-256(trust anchor), record...
  * record = u32 length, u32 ~length, change[length], SHA-256(previous hash, change)
  * </pre>
  */
@@ -61,6 +64,7 @@ public final class DirectoryLog implements AutoCloseable {
   // Not a FileChannel, which one interrupted reader would close for all.
   private final RandomAccessFile file;
   private Position end;
+  private Level level = Level.ONE;
 
   private DirectoryLog(Path path, RandomAccessFile file, Position end) {
     this.path = path;
@@ -73,7 +77,7 @@ public final class DirectoryLog implements AutoCloseable {
   }
 
   private static byte[] heading(Position start) {
-    return new Encoder().version().hash(start.hash).toBytes();
+    return new Encoder().u8(Level.ONE.number()).hash(start.hash).toBytes();
   }
 
   /** Holds the file against other processes until closed. */
@@ -101,6 +105,27 @@ public final class DirectoryLog implements AutoCloseable {
 
   public synchronized Position end() {
     return end;
+  }
+
+  /**
+   * Every server's folder holds this file, so from now on a release that lacks the level refuses
+   * the folder. Call it before acting on the level.
+   */
+  public synchronized void markLevel(Level active) throws IOException {
+    if (level.isBelow(active)) {
+      file.seek(0);
+      file.write(active.number());
+      file.getFD().sync();
+      level = active;
+    }
+  }
+
+  /** The highest level that these records hold. */
+  public static Level levelIn(List<DirectoryChange> records) {
+    return records.stream()
+        .flatMap(record -> record.getRevocationsList().stream())
+        .map(item -> Level.shownBy(Revocation.decode(item.toByteArray())))
+        .reduce(Level.ONE, Level::max);
   }
 
   /** Durable once it returns. If it fails, nothing was appended. */
@@ -191,7 +216,7 @@ public final class DirectoryLog implements AutoCloseable {
               bytesAt(0, (int) Math.min(START, file.length())),
               "directory",
               in -> {
-                in.version();
+                level = new Level(in.versionThrough(Level.NEWEST.number()));
                 return in.hash();
               });
       if (!anchor.equals(end().hash)) {

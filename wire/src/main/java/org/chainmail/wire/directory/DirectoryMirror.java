@@ -30,9 +30,11 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.wire.Release;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -74,6 +76,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final DirectoryState directory = new DirectoryState();
   private final ChangeParts parts = new ChangeParts();
   private final Set<Hash> used = ConcurrentHashMap.newKeySet();
+  private final SupportNews support = new SupportNews();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final Thread follower =
       Thread.ofPlatform().name("directory").daemon().unstarted(this::run);
@@ -102,6 +105,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.onRevoked = onRevoked;
     this.log = openLog();
     this.witnesses = new WitnessList(folder);
+    log.markLevel(directory.level());
     this.group = Transport.newGroup("directory-link", 1);
     this.client = new WebSocketClient(group, identity.anchor(), ServerRole.AUTHORITY);
   }
@@ -153,6 +157,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   @Override
   public void noteUse(Certificate device) {
     used.add(device.id());
+  }
+
+  @Override
+  public void noteSupport(Certificate device, Level highest) {
+    support.note(device.id(), highest);
   }
 
   @Override
@@ -238,6 +247,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   private void follow(AuthorityLink link) throws IOException {
     followed = List.of(link.address);
+    support.repeatAll();
     // Naming no head at first gets an answer at once, even if nothing is new.
     ByteString knownHead = ByteString.EMPTY;
     while (stopping.getCount() > 0) {
@@ -246,7 +256,10 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
           Follow.newBuilder()
               .setOffset(end.offset())
               .setHash(Protos.bytes(end.hash()))
-              .setRevocationHead(knownHead);
+              .setRevocationHead(knownHead)
+              .setSupportedLevel(Level.NEWEST.number())
+              .setRelease(Release.NAME)
+              .addAllDevices(support.take(USES_PER_REQUEST));
       Iterables.limit(Iterables.consumingIterable(used), USES_PER_REQUEST)
           .forEach(device -> follow.addUsed(Protos.bytes(device)));
       Feed feed =
@@ -334,6 +347,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private void store(Feed feed, List<DirectoryChange> records) throws IOException {
     try {
       if (!records.isEmpty()) {
+        log.markLevel(DirectoryLog.levelIn(records));
         log.append(feed.getChangesList().stream().map(ByteString::toByteArray).toList());
       }
     } catch (IOException e) {

@@ -107,9 +107,14 @@ public final class DirectoryState {
 
   /** Whether any node or witness has an unrevoked certificate. */
   public boolean hasServers() {
+    return !servers().isEmpty();
+  }
+
+  public List<Certificate> servers() {
     return serversAndOperators.values().stream()
         .flatMap(List::stream)
-        .anyMatch(it -> ServerRole.of(it.role()).isPresent());
+        .filter(it -> ServerRole.of(it.role()).isPresent())
+        .toList();
   }
 
   /** Rotas of a role, or records policies, with a lower serial than this have been replaced. */

@@ -23,6 +23,7 @@ import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Statement;
@@ -114,7 +115,7 @@ public final class WitnessFiller {
         chains.stream().map(chain -> chain.seed().upToDate().chain().statement()).toList();
     List<Hash> digests = heads.stream().map(Statement::digest).toList();
     List<Receipt> receipts = Receipt.signAll(heads, library.node());
-    Post.Builder post = Post.newBuilder();
+    Post.Builder post = Post.newBuilder().setSupportedLevel(Level.NEWEST.number());
     Map<Integer, ByteString> lastOfShard = new HashMap<>();
     for (int i = 0; i < chains.size(); i++) {
       SharedChain chain = chains.get(i);

@@ -1,0 +1,149 @@
+package org.chainmail.authority;
+
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.Release;
+import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.GetLevels;
+import org.chainmail.wire.authority.Levels;
+import org.chainmail.wire.authority.RaiseLevel;
+import org.chainmail.wire.directory.LevelSupport;
+import org.chainmail.wire.transport.Connection;
+
+/**
+ * Knows which feature levels the servers and devices support, and judges an order to raise the
+ * level. What a server said counts only while it is connected, since one that is down may come back
+ * on an earlier release. Thread-safe.
+ */
+final class LevelDesk {
+  private static final Duration ROLL_CALL = Duration.ofSeconds(5);
+  private static final int RELEASE_CHARS = 40;
+
+  private record Heard(Certificate server, Levels.Server said, long atNanos) {}
+
+  final DeviceLevels devices;
+  private final Authority authority;
+  private final Map<Connection, Heard> following = new HashMap<>();
+
+  LevelDesk(Authority authority) {
+    this.authority = authority;
+    devices = new DeviceLevels(authority);
+  }
+
+  void onFollow(Follow follow, Connection connection, Certificate server) throws AuthorityRefusal {
+    Level supported = Level.stated(follow.getSupportedLevel());
+    Level active = authority.directory().level();
+    if (supported.isBelow(active)) {
+      throw new AuthorityRefusal(
+          "the hospital is at feature " + active + ", so this server must be upgraded");
+    }
+    follow.getDevicesList().forEach(devices::note);
+    String release = Ascii.truncate(Release.stated(follow.getRelease()), RELEASE_CHARS, "");
+    synchronized (this) {
+      if (connection.isOpen()) {
+        following.put(
+            connection,
+            new Heard(
+                server, describe(server.subject().name(), release, supported), System.nanoTime()));
+      }
+      notifyAll();
+    }
+  }
+
+  synchronized void onClosed(Connection connection) {
+    following.remove(connection);
+    notifyAll();
+  }
+
+  Levels report(GetLevels request) throws InterruptedException {
+    return Levels.newBuilder()
+        .setActive(authority.directory().level().number())
+        .addAllServers(servers(request.getAfresh() ? callTheRoll() : heard()))
+        .addAllDevices(devices.stragglers())
+        .build();
+  }
+
+  /** Changes nothing. */
+  void approve(RaiseLevel order) throws AuthorityRefusal, InterruptedException {
+    Level wanted = new Level(order.getLevel());
+    Level active = authority.directory().level();
+    if (wanted.isBelow(active)) {
+      throw new AuthorityRefusal("the hospital is at feature " + active + ", and never goes down");
+    }
+    if (wanted.equals(active)) {
+      return;
+    }
+    LevelSupport support = new LevelSupport(report(GetLevels.newBuilder().setAfresh(true).build()));
+    List<String> obstacles = support.obstaclesTo(wanted);
+    if (!obstacles.isEmpty()) {
+      throw new AuthorityRefusal(
+          "nothing was changed, because " + String.join(", and ", obstacles));
+    }
+    if (support.devicesBelow(wanted) > order.getMostShutOut()) {
+      throw new AuthorityRefusal(
+          "nothing was changed, because the devices that would be shut out now number "
+              + support.devicesBelow(wanted));
+    }
+  }
+
+  private synchronized List<Heard> heard() {
+    return List.copyOf(following.values());
+  }
+
+  /** A new head makes every server ask again, and so tell of its devices. */
+  private List<Heard> callTheRoll() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    authority.signHead();
+    synchronized (this) {
+      while (true) {
+        List<Heard> fresh =
+            following.values().stream().filter(it -> it.atNanos - startNanos >= 0).toList();
+        long leftNanos = startNanos + ROLL_CALL.toNanos() - System.nanoTime();
+        boolean allAnswered =
+            fresh.size() == following.size()
+                && servers(fresh).stream().allMatch(it -> it.getSupported() > 0);
+        if (allAnswered || leftNanos <= 0) {
+          return fresh;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+      }
+    }
+  }
+
+  /** A standby has no listed certificate, so it is known only while it follows. */
+  private List<Levels.Server> servers(List<Heard> heard) {
+    Stream<Levels.Server> silent =
+        authority.directory().servers().stream()
+            .filter(
+                listed ->
+                    heard.stream()
+                        .noneMatch(
+                            it ->
+                                it.server.role() == listed.role()
+                                    && it.server.subject().equals(listed.subject())))
+            .map(listed -> Levels.Server.newBuilder().setName(listed.subject().name()).build());
+    return Stream.concat(
+            Stream.of(describe("authority", Release.NAME, Level.NEWEST)),
+            Stream.concat(heard.stream().map(Heard::said), silent)
+                .distinct()
+                .sorted(Comparator.comparing(Levels.Server::getName)))
+        .toList();
+  }
+
+  private static Levels.Server describe(String name, String release, Level supported) {
+    return Levels.Server.newBuilder()
+        .setName(name)
+        .setRelease(release)
+        .setSupported(supported.number())
+        .build();
+  }
+}

@@ -1,0 +1,52 @@
+package org.chainmail.wire.directory;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.authority.Levels;
+
+/** The authority's account of who supports which feature level. */
+public record LevelSupport(Levels levels) {
+  public Level active() {
+    return Level.stated(levels.getActive());
+  }
+
+  /** A clause for each server that stands in the way. */
+  public List<String> obstaclesTo(Level wanted) {
+    return levels.getServersList().stream()
+        .filter(server -> server.getSupported() < wanted.number())
+        .map(
+            server ->
+                server.getSupported() == 0
+                    ? server.getName() + " is not following the authority"
+                    : "%s runs %s, which has no %s"
+                        .formatted(server.getName(), server.getRelease(), wanted))
+        .toList();
+  }
+
+  public int devicesBelow(Level wanted) {
+    return below(wanted).mapToInt(Levels.Devices::getCount).sum();
+  }
+
+  public int usedThisWeekBelow(Level wanted) {
+    return below(wanted).mapToInt(Levels.Devices::getUsedThisWeek).sum();
+  }
+
+  /** Not all, if they are thousands. */
+  public List<String> usersBelow(Level wanted) {
+    return below(wanted).flatMap(it -> it.getUsersList().stream()).distinct().toList();
+  }
+
+  /** Empty unless the server follows the authority. */
+  public Optional<String> releaseOf(String name) {
+    return levels.getServersList().stream()
+        .filter(server -> server.getName().equals(name) && server.getSupported() > 0)
+        .map(Levels.Server::getRelease)
+        .findFirst();
+  }
+
+  private Stream<Levels.Devices> below(Level wanted) {
+    return levels.getDevicesList().stream().filter(it -> it.getSupported() < wanted.number());
+  }
+}

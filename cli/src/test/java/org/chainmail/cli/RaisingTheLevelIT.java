@@ -111,10 +111,11 @@ class RaisingTheLevelIT {
                 .exitsWith(Exit.PENDING)
                 .err())
         .contains("UPDATE CHAINMAIL");
-    next.as("bob", "sync").succeeds();
+    next.as("bob", "outbox", chat).succeeds();
     for (String device : List.of("bob", "alice")) {
       assertThat(Ward.texts(next.read(device, chat)))
-          .containsExactly("before", "while n3 is down", "in the new form", "kept");
+          .containsExactly("before", "while n3 is down", "[urgent] in the new form", "kept");
+      next.as(device, "status").succeeds();
     }
   }
 

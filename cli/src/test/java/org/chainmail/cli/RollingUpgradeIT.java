@@ -81,7 +81,7 @@ class RollingUpgradeIT {
       assertThat(texts).contains("[urgent] give 5 mg").anyMatch(text -> text.contains("node.toml"));
     }
     assertThat(Ward.texts(last.read("erin", chat))).endsWith("the end");
-    last.as("alice", "sync").succeeds();
+    last.as("alice", "status").succeeds();
     assertThat(next.status().at("/levels/active").asInt()).isOne();
   }
 

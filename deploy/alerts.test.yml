@@ -35,6 +35,24 @@ tests:
           - exp_labels: {instance: full, severity: page}
             exp_annotations: {summary: full keeps turning requests away as busy. Devices repeat them.}
 
+  - name: a witness that restarts alerts nobody, and the loss of all of them pages
+    interval: 1m
+    input_series:
+      - {series: 'chainmail_witnesses_unreachable{instance="n1"}', values: 0 1 0 3+0x7}
+      - {series: 'chainmail_shards_unwitnessed{instance="n1"}', values: 0 0 0 8+0x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ChainmailWitnessUnreachable}
+      - eval_time: 4m
+        alertname: ChainmailNoWitnessReached
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Messages wait in 8 shards that reach no witness.}
+      - eval_time: 9m
+        alertname: ChainmailWitnessUnreachable
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: n1 gets no answer from 3 of the witnesses.}
+
   - name: one refused write is enough
     interval: 1m
     input_series:

@@ -40,6 +40,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Messages wait in {{ $value }} shards that have no leader.
+      - alert: ChainmailNoWitnessReached
+        expr: max(chainmail_shards_unwitnessed) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Messages wait in {{ $value }} shards that reach no witness.
+      - alert: ChainmailWitnessUnreachable
+        expr: chainmail_witnesses_unreachable > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $value }} of the witnesses."
       - alert: ChainmailShardMayLackEntries
         # The wait lets an operator who has just restored run 'cluster resume', which ends it.
         expr: max(chainmail_shards_lost) > 0

@@ -20,6 +20,10 @@ record ClusterHealth(ClusterStatus status) {
     if (!status.getReady() && gatewaysDown() == gateways().count()) {
       return "UNAVAILABLE: every gateway is down, so no device can connect";
     }
+    if (count(ShardStatus::getUnwitnessed) > 0) {
+      return "UNAVAILABLE: %d of %d shards reach no witness, so their conversations wait"
+          .formatted(count(ShardStatus::getUnwitnessed), status.getShardsCount());
+    }
     if (!status.getReady()) {
       return "UNAVAILABLE: %d of %d shards have no leader, so their conversations wait"
           .formatted(count(shard -> shard.getLeader().isEmpty()), status.getShardsCount());

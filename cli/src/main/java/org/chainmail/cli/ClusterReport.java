@@ -157,7 +157,12 @@ record ClusterReport(
         status.getLacksRoom()
             ? "\nSome replicas cannot leave their node, because no other has room for them. Add a node."
             : "";
+    String witness =
+        health().count(ShardStatus::getUnwitnessed) > 0
+            ? "\nNo receipt is given until one of the witnesses has heard of it. Start any of them, or mend the network between them and the nodes."
+            : "";
     return outside
+        + witness
         + room
         + status.getAwaitedList().stream()
             .map(
@@ -304,6 +309,7 @@ record ClusterReport(
         .put("id", shard.getId())
         .put("leader", shard.getLeader().isEmpty() ? null : shard.getLeader())
         .put("replicas", replicaNodes(shard))
+        .put("unwitnessed", shard.getUnwitnessed())
         .put("moving", shard.getMoving())
         .put("may_have_lost_data", shard.getMayHaveLostData())
         .put("awaits_resume", shard.getAwaitsResumption());

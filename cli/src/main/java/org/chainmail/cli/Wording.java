@@ -182,7 +182,7 @@ final class Wording {
           "broken link at %d from node %s, because %s. The entry was not shown. (%s)"
               .formatted(link.index(), link.node(), link.reason(), time(link.atMillis()));
       case Alarm.Fork fork ->
-          "forked, so the conversation is frozen. The histories differ at or before %d. %s (%s)"
+          "forked, so the conversation is frozen. The histories differ at or before %d. %s An attack can cause this, and so can servers that were rolled back to old snapshots. (%s)"
               .formatted(
                   fork.agreedAtMost() + 1, fork.evidence().describe(), time(fork.atMillis()));
     };

@@ -58,6 +58,16 @@ class ClusterReportTest {
     assertThat(new ClusterReport(status.build(), List.of()).toString()).startsWith("DISK FULL");
   }
 
+  @Test
+  void aShardThatReachesNoWitnessIsNamedWithTheRemedy() {
+    var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true);
+    status.addNodesBuilder().setSpec(NodeSpec.newBuilder().setName("n0")).setUp(true);
+    status.addShardsBuilder().setUnwitnessed(true);
+    assertThat(new ClusterReport(status.build(), List.of()).toString())
+        .startsWith("UNAVAILABLE: 1 of 1 shards reach no witness")
+        .contains("Start any of them");
+  }
+
   private static String withGateways(int up, State replica) {
     var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true).setReady(up > 0);
     status.addShardsBuilder().setLeader("n0").addReplicasBuilder().setNode("n1").setState(replica);

@@ -47,6 +47,10 @@ final class ClusterMetrics {
         "Shards with no known leader",
         shard -> reports.leader(shard).isEmpty());
     view.countShards(
+        "shards.unwitnessed",
+        "Shards that give no receipts, because none of their replicas reaches a witness",
+        reports::isUnwitnessed);
+    view.countShards(
         "shards.degraded", "Shards with a replica that does not serve", view::isDegraded);
     view.countShards(
         "shards.moving",

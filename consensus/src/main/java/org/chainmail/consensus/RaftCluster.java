@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.link.Links;
@@ -132,6 +133,14 @@ public final class RaftCluster implements Cluster {
   public boolean mayHaveLostData(int shard) {
     ClusterNode started = node;
     return started != null && started.services().reports().mayHaveLostData(shard);
+  }
+
+  /** Whether some shard gives no receipts, because none of its replicas reaches a witness. */
+  public boolean hasUnwitnessedShard() {
+    ClusterNode started = node;
+    return started != null
+        && IntStream.range(0, Groups.shardCount(map()))
+            .anyMatch(started.services().reports()::isUnwitnessed);
   }
 
   @Override

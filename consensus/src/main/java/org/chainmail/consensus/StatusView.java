@@ -60,7 +60,8 @@ final class StatusView {
     boolean ready =
         status.getCreated()
             && map.getOpenShards() == Groups.shardCount(map)
-            && status.getShardsList().stream().noneMatch(shard -> shard.getLeader().isEmpty())
+            && status.getShardsList().stream()
+                .noneMatch(shard -> shard.getLeader().isEmpty() || shard.getUnwitnessed())
             && status.getNodesList().stream()
                 .anyMatch(node -> node.getUp() && Groups.takesDevices(node.getSpec()));
     boolean placed = ready && isPlaced(map, reports);
@@ -78,6 +79,7 @@ final class StatusView {
             .setId(shard)
             .setLeader(reports.leaderName(shard).orElse(""))
             .setMayHaveLostData(reports.mayHaveLostData(shard))
+            .setUnwitnessed(reports.isUnwitnessed(shard))
             .setMoving(Groups.isMoving(placement));
     for (String node : Groups.hosts(placement)) {
       status.addReplicas(reports.of(node, shard).getStatus().toBuilder().setNode(node));

@@ -36,7 +36,9 @@ class ClosedShardTest {
   private final OutsideRecord outside =
       new OutsideRecord() {
         @Override
-        public void lodge(ByteString cluster, int shard, Position committed) {}
+        public boolean lodge(ByteString cluster, int shard, Position committed) {
+          return true;
+        }
 
         @Override
         public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {

@@ -165,7 +165,9 @@ class RestoredMapTest {
 
   private static final class ResumedInShardOne implements OutsideRecord {
     @Override
-    public void lodge(ByteString cluster, int shard, Position committed) {}
+    public boolean lodge(ByteString cluster, int shard, Position committed) {
+      return true;
+    }
 
     @Override
     public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {

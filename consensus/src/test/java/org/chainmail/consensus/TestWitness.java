@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
@@ -14,6 +15,7 @@ import org.chainmail.consensus.storage.Positions;
 final class TestWitness {
   private final Table<Integer, String, Position> lodged = HashBasedTable.create();
   volatile boolean answers = true;
+  volatile Set<String> cutOff = Set.of();
   volatile int earlierShards;
   volatile String unheard = "";
 
@@ -29,13 +31,23 @@ final class TestWitness {
   OutsideRecord of(String node, OutsideRecord successors) {
     return new OutsideRecord() {
       @Override
-      public void lodge(ByteString founding, int shard, Position committed) {
-        TestWitness.this.lodge(shard, node, committed);
+      public boolean lodge(ByteString founding, int shard, Position committed) {
+        boolean reached = canLodge();
+        if (reached) {
+          TestWitness.this.lodge(shard, node, committed);
+        }
+        return reached;
+      }
+
+      @Override
+      public boolean canLodge() {
+        return !cutOff.contains(node);
       }
 
       @Override
       public Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
-        return Optional.of(lodgedFor(shard)).filter(_ -> answers && !node.equals(unheard));
+        return Optional.of(lodgedFor(shard))
+            .filter(_ -> answers && canLodge() && !node.equals(unheard));
       }
 
       @Override

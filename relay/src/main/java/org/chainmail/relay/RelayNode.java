@@ -11,8 +11,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.chainmail.consensus.Cluster;
+import java.util.function.Supplier;
 import org.chainmail.consensus.RaftCluster;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.frames.identity.ServerRole;
@@ -80,6 +81,7 @@ public final class RelayNode implements AutoCloseable {
     mirror.bindTo(meters);
     WitnessedPositions outside = new WitnessedPositions(identity, mirror);
     parts.register(outside::close);
+    outside.bindTo(meters);
     JvmGcMetrics collector = new JvmGcMetrics();
     collector.bindTo(meters);
     parts.register(collector::close);
@@ -89,7 +91,8 @@ public final class RelayNode implements AutoCloseable {
     parts.register(() -> Transport.shutDown(loops));
     EventLoopGroup handshakes = Transport.newGroup("handshakes", config.gatewayThreads());
     parts.register(() -> Transport.shutDown(handshakes));
-    Cluster cluster = new RaftCluster(clusterOptions(config, identity, outside, mirror), meters);
+    RaftCluster cluster =
+        new RaftCluster(clusterOptions(config, identity, outside, mirror), meters);
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
     ThreadScheduler scheduler = new ThreadScheduler();
     parts.register(scheduler::close);
@@ -136,7 +139,14 @@ public final class RelayNode implements AutoCloseable {
     parts.register(() -> gate.drain().join());
     if (config.metricsPort().isPresent()) {
       InetSocketAddress metrics = Transport.address(config.listen(), config.metricsPort().get());
-      parts.register(Monitor.start(metrics, meters, gate::whyNotReady)::close);
+      // A gateway that reaches no witness itself still serves, as long as the leaders do.
+      Supplier<Optional<String>> whyNotReady =
+          () ->
+              outside
+                  .whyCannotLodge()
+                  .filter(_ -> cluster.hasUnwitnessedShard())
+                  .or(gate::whyNotReady);
+      parts.register(Monitor.start(metrics, meters, whyNotReady)::close);
     }
     LOG.info("Node {} listens for devices at {}", identity.name(), address);
   }

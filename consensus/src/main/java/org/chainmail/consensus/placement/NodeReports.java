@@ -1,6 +1,7 @@
 package org.chainmail.consensus.placement;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -69,6 +70,13 @@ public final class NodeReports {
 
   public Optional<String> leaderName(int group) {
     return leader(group).map(replica -> replica.getStatus().getNode());
+  }
+
+  /** Whether the group has replicas that could lead, and none of them reaches a witness. */
+  public boolean isUnwitnessed(int group) {
+    List<String> serving = byNode.keySet().stream().filter(node -> serves(node, group)).toList();
+    return !serving.isEmpty()
+        && serving.stream().allMatch(node -> of(node, group).getUnwitnessed());
   }
 
   public boolean isSlow(String node) {

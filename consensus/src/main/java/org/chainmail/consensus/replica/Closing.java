@@ -13,8 +13,10 @@ import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.Probe;
 import org.chainmail.consensus.peer.ProbeReply;
 import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.peer.RivalTail;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.LogRecord;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -40,6 +42,7 @@ final class Closing {
   private final ShardMachine machine;
   private Position offer = Positions.START;
   private boolean offersBackup;
+  private RivalTail rivalTail = RivalTail.getDefaultInstance();
   private final Set<Position> witnessedByOthers = new HashSet<>();
 
   /** Before the log is in use. */
@@ -58,6 +61,13 @@ final class Closing {
     }
     if (crashedAsLeader()) {
       store.update(state -> state.setInDoubtAfter(Positions.of(state.getTerm(), applied)));
+    }
+  }
+
+  /** Before the machine opens. It has applied the tail, so it is rebuilt from the cut log. */
+  static void dropMachineWithRivalTail(ReplicaStore store) throws IOException {
+    if (store.state().hasCutAfter() && store.state().hasRivalTail()) {
+      Disk.delete(store.machineFolder());
     }
   }
 
@@ -97,6 +107,7 @@ final class Closing {
             .setMayHaveLostData(context.isClosed())
             .addAllWitnessed(context.isClosed() ? witnessed() : Set.of())
             .setOffer(offer)
+            .setRivalTail(rivalTailToTell())
             .setFromBackup(offersBackup);
     return (hasGoneOn() ? probe.setGoneOnFrom(store.state().getClosedAt()) : probe).build();
   }
@@ -104,11 +115,25 @@ final class Closing {
   ProbeReply.Builder describe(ProbeReply.Builder reply) {
     Position closedAt = store.state().getClosedAt();
     reply.setMayHaveLostData(context.isClosed()).setClosedAt(closedAt).setSettled(isSettled());
+    reply.setRivalTail(rivalTailToTell());
     return hasGoneOn() ? reply.setGoneOnFrom(closedAt) : reply;
+  }
+
+  /** A node that asks later may have been given a disk with the true history. */
+  private RivalTail rivalTailToTell() {
+    return hasGoneOn() ? RivalTail.getDefaultInstance() : store.state().getRivalTail();
+  }
+
+  /** Has {@link #close} drop that tail, if this replica is one that holds it. */
+  void onRivalTail(RivalTail tail) {
+    if (tail.getHoldersList().contains(context.self()) && !store.state().getFromBackup()) {
+      rivalTail = tail;
+    }
   }
 
   /** Gives false if this replica must not answer, since its log is not of the prober's history. */
   boolean onProbe(Probe probe) throws IOException {
+    onRivalTail(probe.getRivalTail());
     if (hasGoneOn()
         && !isSettled()
         && !Positions.reaches(store.state().getClosedAt(), probe.getOffer())) {
@@ -260,9 +285,14 @@ final class Closing {
     log.error(
         "{} may lack saved entries, because a majority of its replicas lost their data", context);
     Position last = store.last();
-    long kept = lastBeyondDoubt();
+    boolean hasRivalTail = rivalTail.getAfter() > 0;
+    long kept =
+        hasRivalTail ? Math.min(rivalTail.getAfter(), lastBeyondDoubt()) : lastBeyondDoubt();
     store.update(
         state -> {
+          if (hasRivalTail) {
+            state.setRivalTail(rivalTail);
+          }
           state.setMayHaveLostData(true).setClosedAt(last);
           return kept < last.getIndex() ? state.setCutAfter(kept) : state;
         });

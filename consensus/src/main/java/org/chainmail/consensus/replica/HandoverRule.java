@@ -112,7 +112,8 @@ final class HandoverRule {
 
   /** The best replica to take over at once, even if none is well. */
   Optional<String> heir(Placement placement) {
-    return candidates(placement).stream().max(Comparator.comparing(wellSinceNanos::containsKey));
+    return candidates(placement).stream()
+        .max(Comparator.comparing(this::isWitnessed).thenComparing(wellSinceNanos::containsKey));
   }
 
   /** The other voters that could lead, the preferred one first. */
@@ -135,9 +136,18 @@ final class HandoverRule {
     return !behindLog.trails(reports.of(other, group).getStatus().getAppliedPosition());
   }
 
-  /** Whether one node is cut off from more gateways than another, or much slower. */
+  /**
+   * Whether one node alone reaches no witness, or else reaches fewer gateways, or is much slower.
+   */
   private boolean isWorse(String node, String than) {
+    if (isWitnessed(node) != isWitnessed(than)) {
+      return isWitnessed(than);
+    }
     int cutOff = reports.of(node).getUnreachableCount() - reports.of(than).getUnreachableCount();
     return cutOff > 0 || (cutOff == 0 && reports.isSlow(node) && !reports.isSlow(than));
+  }
+
+  private boolean isWitnessed(String node) {
+    return !reports.of(node, group).getUnwitnessed();
   }
 }

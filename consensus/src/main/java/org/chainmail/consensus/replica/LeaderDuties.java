@@ -44,7 +44,7 @@ final class LeaderDuties {
     return arrival;
   }
 
-  void tick(boolean leads, long nowNanos) {
+  void tick(boolean leads, boolean muted, long nowNanos) {
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
       handover = null;
@@ -61,7 +61,8 @@ final class LeaderDuties {
     if (changingVoters) {
       return;
     }
-    if (successor.isEmpty() || !handOverTo(successor.get())) {
+    boolean handsOver = successor.isPresent() && handOverTo(successor.get());
+    if (!handsOver && !muted) {
       moveTowards(placement);
     }
   }

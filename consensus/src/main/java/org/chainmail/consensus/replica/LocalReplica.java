@@ -45,6 +45,7 @@ final class LocalReplica implements Replica {
   private record Running(RaftNode node, InboundRaft inbound, LeaderDuties duties) {}
 
   private final ReplicaContext context;
+  private final Clearance clearance;
   private final Closing closing;
   private final Readmission readmission;
   private final LogAdapter logAdapter;
@@ -67,11 +68,13 @@ final class LocalReplica implements Replica {
     if (context.group() != Groups.META && context.store().isBackup()) {
       context.store().update(state -> state.setFromBackup(true));
     }
+    Closing.dropMachineWithRivalTail(context.store());
     this.machine = openMachine(machines);
     context.onMachineOpened(machine);
-    this.driver = new MachineDriver(context, machine);
+    this.clearance = new Clearance(context);
+    this.driver = new MachineDriver(context, machine, clearance);
     this.closing = new Closing(context, machine);
-    this.readmission = new Readmission(context, closing, this::lastPosition);
+    this.readmission = new Readmission(context, closing, clearance, this::lastPosition);
   }
 
   /** The snapshot and log can rebuild a machine, so its damage need not cost the replica. */
@@ -293,12 +296,23 @@ final class LocalReplica implements Replica {
               parts.node.measureLag(nowNanos);
               parts.node.adoptMapsVoters();
               parts.node.paceElections(nowNanos);
-              parts.duties.tick(leads(), nowNanos);
-              compaction.tick(parts.node, leads(), nowNanos);
+              if (driver.isMuted() && readmission.mayLead() && !context.isUnwitnessed()) {
+                driver.unmute(parts.node);
+              }
+              parts.duties.tick(leadsRaft(), driver.isMuted(), nowNanos);
+              if (!mayHoldUnwitnessedEntries()) {
+                compaction.tick(parts.node, leads(), nowNanos);
+              }
               context.load().tick(leads(), logAdapter.appendedBytes(), nowNanos);
             }
           });
     }
+  }
+
+  /** They may yet have to be cut off, which a snapshot would prevent. */
+  private boolean mayHoldUnwitnessedEntries() {
+    return context.isUnwitnessed()
+        && context.services().reports().leader(context.group()).isEmpty();
   }
 
   private void startIfConfirmed() throws IOException {
@@ -382,6 +396,10 @@ final class LocalReplica implements Replica {
     return driver.leaderTerm() != 0 && !context.stopped();
   }
 
+  private boolean leadsRaft() {
+    return leads() || (driver.isMuted() && !context.stopped());
+  }
+
   long syncingNanos(long nowNanos) {
     return logAdapter.syncingNanos(nowNanos);
   }
@@ -414,6 +432,7 @@ final class LocalReplica implements Replica {
                 .setAppliedPosition(appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
         .setWaitsFor(readmission.awaitsWitnesses() ? context.services().outside().awaited() : "")
+        .setUnwitnessed(context.isUnwitnessed())
         .setCopyMib(copyMib)
         .addAllShunned(context.shunned())
         .setArrival(parts == null ? Arrival.getDefaultInstance() : parts.duties.arrival())
@@ -432,7 +451,7 @@ final class LocalReplica implements Replica {
     return CompletableFuture.supplyAsync(
         () -> {
           Running parts = running;
-          return parts != null && leads() && parts.duties.handOver();
+          return parts != null && leadsRaft() && parts.duties.handOver();
         },
         context.lane());
   }

@@ -2,10 +2,12 @@ package org.chainmail.consensus.replica;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -27,17 +29,31 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Feeds a {@link ShardMachine} from JRaft's apply thread. */
+/**
+ * Feeds a {@link ShardMachine} from JRaft's apply thread. A machine shows its state to others only
+ * while it is told that it leads, and it is told so only while a witness has all that it holds. So
+ * a leader that reaches no witness is <em>muted</em>: it goes on replicating, and its machine
+ * follows.
+ */
 final class MachineDriver extends StateMachineAdapter {
   private static final Status STOPPED =
       new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
+  private static final Status UNWITNESSED = new Status(RaftError.EPERM, "no witness has it");
   private static final int MOST_LODGED_TOGETHER = 256;
   private static final Logger log = LoggerFactory.getLogger(MachineDriver.class);
 
   private record Committed(long position, ByteBuffer command, @Nullable Closure done) {}
 
+  private final class Unmuting implements Closure {
+    @Override
+    public void run(Status outcome) {
+      unmuting = false;
+    }
+  }
+
   private final ReplicaContext context;
   private final ShardMachine machine;
+  private final Clearance clearance;
 
   /** The machine may be ahead of the log, after a restart or a snapshot taken while it ran. */
   private long skipThrough;
@@ -45,9 +61,13 @@ final class MachineDriver extends StateMachineAdapter {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private long lastCommand;
   private volatile long lastOffered;
+  private ByteBuffer lastOfferedCommand = ByteBuffer.allocate(0);
   private volatile long leaderTerm;
+  private volatile long mutedTerm;
+  private volatile boolean unmuting;
 
-  MachineDriver(ReplicaContext context, ShardMachine machine) {
+  MachineDriver(ReplicaContext context, ShardMachine machine, Clearance clearance) {
+    this.clearance = clearance;
     this.context = context;
     this.machine = machine;
     this.skipThrough = machine.appliedPosition();
@@ -56,6 +76,19 @@ final class MachineDriver extends StateMachineAdapter {
   /** The term in which the machine has been told that it leads, or 0. */
   long leaderTerm() {
     return leaderTerm;
+  }
+
+  boolean isMuted() {
+    return mutedTerm != 0;
+  }
+
+  /** Tries to lead again, once all that was proposed before has been applied. For one thread. */
+  void unmute(Node node) {
+    long term = mutedTerm;
+    if (term != 0 && !unmuting) {
+      unmuting = true;
+      node.apply(new Task(ByteBuffer.allocate(0), new Unmuting(), term));
+    }
   }
 
   /** The last entry that the machine may have acted on. */
@@ -73,8 +106,9 @@ final class MachineDriver extends StateMachineAdapter {
     while (entries.hasNext()) {
       List<Committed> batch = take(entries, leaderTerm == 0 ? 1 : MOST_LODGED_TOGETHER);
       lastOffered = batch.getLast().position;
-      if (leaderTerm != 0) {
-        lodge(leaderTerm);
+      lastOfferedCommand = batch.getLast().command.duplicate();
+      if (leaderTerm != 0 && !clear(leaderTerm)) {
+        mute(leaderTerm);
       }
       for (int i = 0; i < batch.size(); i++) {
         Committed entry = batch.get(i);
@@ -83,8 +117,11 @@ final class MachineDriver extends StateMachineAdapter {
           entries.setErrorAndRollback(batch.size() - i + (entries.hasNext() ? 1 : 0), STOPPED);
           return;
         }
+        if (entry.done instanceof Unmuting && isMuted()) {
+          lead(mutedTerm);
+        }
         if (entry.done != null) {
-          entry.done.run(Status.OK());
+          entry.done.run(isMuted() ? UNWITNESSED.copy() : Status.OK());
         }
       }
     }
@@ -99,9 +136,17 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   /** Before the machine can give a receipt, so that no copy of the disks lacks one unnoticed. */
-  private void lodge(long term) {
-    if (context.group() != Groups.META) {
-      context.lodge(Positions.of(term, Math.max(lastOffered, context.applied())));
+  private boolean clear(long term) {
+    long index = Math.max(lastOffered, context.applied());
+    Position.Builder word = Positions.of(term, index).toBuilder();
+    if (index == lastOffered && index > 0) {
+      word.setChecksum(Clearance.checksum(lastOfferedCommand));
+    }
+    try {
+      return clearance.clear(word.build());
+    } catch (IOException e) {
+      context.fail(e);
+      return false;
     }
   }
 
@@ -158,23 +203,44 @@ final class MachineDriver extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     started.join(); // A lone voter is elected before JRaft has finished starting.
-    lodge(term);
-    if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
+    context.services().meters().counter("chainmail.elections.won").increment();
+    lead(term);
+  }
+
+  private void lead(long term) {
+    if (!clear(term)) {
+      mute(term);
+    } else if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
       log.info("{} leads in term {}", context, term);
-      context.services().meters().counter("chainmail.elections.won").increment();
       leaderTerm = term;
+      mutedTerm = 0;
+      context.services().onRoleChange().run();
+    }
+  }
+
+  private void mute(long term) {
+    if (!isMuted()) {
+      log.warn("{} gives no receipts until a witness stands behind its log", context);
+    }
+    mutedTerm = term;
+    stopLeading();
+  }
+
+  private void stopLeading() {
+    if (leaderTerm != 0) {
+      leaderTerm = 0;
+      context.attempt(machine::onLeaderStop);
       context.services().onRoleChange().run();
     }
   }
 
   @Override
   public void onLeaderStop(Status reason) {
-    if (leaderTerm != 0) {
+    long term = Math.max(leaderTerm, mutedTerm);
+    if (term != 0) {
       log.info("{} no longer leads: {}", context, reason.getErrorMsg());
-      long term = leaderTerm;
-      leaderTerm = 0;
-      context.attempt(machine::onLeaderStop);
-      context.services().onRoleChange().run();
+      mutedTerm = 0;
+      stopLeading();
       noteEndOf(term);
     }
   }

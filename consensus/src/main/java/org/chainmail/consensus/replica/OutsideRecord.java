@@ -12,7 +12,9 @@ public interface OutsideRecord {
   OutsideRecord NONE =
       new OutsideRecord() {
         @Override
-        public void lodge(ByteString cluster, int shard, Position committed) {}
+        public boolean lodge(ByteString cluster, int shard, Position committed) {
+          return true;
+        }
 
         @Override
         public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {
@@ -26,13 +28,24 @@ public interface OutsideRecord {
       };
 
   /**
-   * Called by a leader before it acts on a commit, and the only call that may block: it does until
-   * the position is safe outside, or cannot be made so. {@code cluster} tells one from another.
+   * Called by a leader before it shows a commit to anyone, and the only call that may block. Gives
+   * false if no receipt may be given for it, because no witness has it. {@code cluster} tells one
+   * cluster from another.
    */
-  void lodge(ByteString cluster, int shard, Position committed);
+  boolean lodge(ByteString cluster, int shard, Position committed);
+
+  /** Whether {@link #lodge} is likely to succeed. */
+  default boolean canLodge() {
+    return true;
+  }
 
   /** How far each node says that the shard has come. Empty until all have answered. */
   Optional<Map<String, Position>> lodged(ByteString cluster, int shard);
+
+  /** The same, by the witnesses that have answered so far. */
+  default Map<String, Position> heardSoFar(ByteString cluster, int shard) {
+    return lodged(cluster, shard).orElse(Map.of());
+  }
 
   /**
    * Whether a cluster that was created with other settings had this shard, open or closed. Ask once

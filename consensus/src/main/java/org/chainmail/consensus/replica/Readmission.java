@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
@@ -17,6 +18,7 @@ import org.chainmail.consensus.peer.Probe;
 import org.chainmail.consensus.peer.ProbeReply;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.peer.RivalTail;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.replica.ReturnRule.Answers;
@@ -35,6 +37,10 @@ final class Readmission {
   private static final String VOTE_SPENT = "Spent";
 
   private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How long a follower that has found the shard rolled back gives its leader to find so too. */
+  private static final long AWAIT_LEADER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final Logger log = LoggerFactory.getLogger(Readmission.class);
 
   /** What a node that has been given up for lost would say, if it were started empty. */
@@ -46,10 +52,15 @@ final class Readmission {
 
   /** What was so when a round of probes began. */
   private record Round(
-      long run, Placement placement, Probe probe, Optional<Map<String, Position>> committed) {}
+      long run,
+      Placement placement,
+      Probe probe,
+      Optional<Map<String, Position>> committed,
+      List<Position> witnessedSoFar) {}
 
   private final ReplicaContext context;
   private final Closing closing;
+  private final Clearance clearance;
   private final Pledges pledges;
   private final Map<String, Position> heard = new HashMap<>();
   private final Supplier<Position> lastPosition;
@@ -57,12 +68,18 @@ final class Readmission {
   private volatile boolean serving;
   private volatile boolean awaitsWitnesses;
   private volatile boolean behindRecord;
+  private long unrefutedAtNanos = System.nanoTime();
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
 
-  Readmission(ReplicaContext context, Closing closing, Supplier<Position> lastPosition) {
+  Readmission(
+      ReplicaContext context,
+      Closing closing,
+      Clearance clearance,
+      Supplier<Position> lastPosition) {
     this.context = context;
     this.closing = closing;
+    this.clearance = clearance;
     this.lastPosition = lastPosition;
     this.pledges = new Pledges(context);
   }
@@ -118,7 +135,7 @@ final class Readmission {
     return Optional.empty();
   }
 
-  private ProbeReply describeTo(String prober) {
+  private ProbeReply describeTo(String prober) throws IOException {
     Position last = lastPosition.get();
     ReplicaState state =
         context.store().state(); // Read second, so its term is not below the log's.
@@ -128,6 +145,15 @@ final class Readmission {
             .setTerm(state.getTerm())
             .setLast(last)
             .setServing(serving);
+    boolean leads =
+        context.services().reports().state(context.self(), context.group())
+            == ReplicaStatus.State.LEADER;
+    if (!leads || clearance.refutes(last)) {
+      reply.setReceiptedThrough(
+          heard.values().stream()
+              .mapToLong(Position::getIndex)
+              .reduce(clearance.receiptedThrough(), Math::max));
+    }
     for (LogRecord configuration :
         context.store().configurationsAfter(context.placement().getVotersIndex())) {
       Voters voters = configuration.voters();
@@ -145,12 +171,8 @@ final class Readmission {
     checkCaughtUp();
     hearLeader();
     behindRecord =
-        serving
-            && isOpenShardsVoter(context.placement())
-            && context
-                .lodged()
-                .filter(words -> isBehind(lastPosition.get(), words, context.placement()))
-                .isPresent();
+        serving && isOpenShardsVoter(context.placement()) && clearance.refutes(lastPosition.get());
+    unrefutedAtNanos = behindRecord ? unrefutedAtNanos : nowNanos;
     if (!mayLead() && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
       probe(afterRound);
@@ -167,7 +189,12 @@ final class Readmission {
         context.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
     // Read before the probes go, so that an honest log has reached it by the time that it answers.
     Round round =
-        new Round(context.services().links().run(), placement, probe, knownToBeCommitted());
+        new Round(
+            context.services().links().run(),
+            placement,
+            probe,
+            knownToBeCommitted(),
+            clearance.words());
     probing = true;
     var _ =
         context
@@ -224,7 +251,20 @@ final class Readmission {
                 reply ->
                     reply.getValue().getServing()
                         || !round.placement.getVotersList().contains(reply.getKey()))
-        && isExposed(found.position(), round)) {
+        && clearance.refutes(found.position(), round.witnessedSoFar)) {
+      Map<String, ProbeReply> all = new HashMap<>(replies);
+      all.put(context.self(), describeTo(context.self()));
+      boolean mayGiveMore = !all.values().stream().allMatch(ProbeReply::hasReceiptedThrough);
+      if (mayGiveMore && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
+        return;
+      }
+      log.error("{} lacks what the witnesses know to have been committed", context);
+      long receipted =
+          all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
+      if (!mayGiveMore && receipted > 0) {
+        closing.onRivalTail(
+            RivalTail.newBuilder().setAfter(receipted).addAllHolders(all.keySet()).build());
+      }
       closing.close();
       probe(afterRound); // Tells the others.
     }
@@ -237,6 +277,7 @@ final class Readmission {
     Optional<Map<String, Position>> committed = round.committed;
     probing = false;
     awaitsWitnesses = false;
+    replies.values().forEach(reply -> closing.onRivalTail(reply.getRivalTail()));
     ProbeReply own = describeTo(context.self());
     Optional<Floor> unaided =
         ReturnRule.floor(new Answers(context.self(), placement, own, replies));

@@ -77,9 +77,9 @@ final class ReplicaContext {
   }
 
   /** Blocks, as {@link OutsideRecord#lodge} does. */
-  void lodge(Position committed) {
+  boolean lodge(Position committed) {
     int key = isClosed() ? CLOSED | group : group;
-    services.outside().lodge(services.map().get().getFounding(), key, committed);
+    return services.outside().lodge(services.map().get().getFounding(), key, committed);
   }
 
   /** What each leader told the witnesses. Empty until they have all answered. */
@@ -93,6 +93,17 @@ final class ReplicaContext {
                   .forEach((node, position) -> all.merge(node, position, Positions::max));
               return all;
             });
+  }
+
+  /** What the witnesses have told so far, of the shard while it was open or since it closed. */
+  Map<String, Position> heardSoFar(boolean sinceClosed) {
+    int key = sinceClosed ? CLOSED | group : group;
+    return services.outside().heardSoFar(services.map().get().getFounding(), key);
+  }
+
+  /** Whether this replica could give no receipt as leader, because it reaches no witness. */
+  boolean isUnwitnessed() {
+    return group != Groups.META && !services.outside().canLodge();
   }
 
   boolean existedInAnEarlierCluster() {

@@ -55,7 +55,7 @@ public final class Disk {
   }
 
   /** Consumes the buffer. */
-  static int crc(ByteBuffer bytes) {
+  public static int crc(ByteBuffer bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();

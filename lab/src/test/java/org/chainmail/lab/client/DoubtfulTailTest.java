@@ -31,7 +31,18 @@ class DoubtfulTailTest {
   /** The lead must not move between the send and the crash. */
   @Test
   @KnownIssue(failsAt = "what the closed shard serves", atTimes = true)
-  void whatWasSavedWhileTheWitnessWasDownIsKept(@TempDir Path unsynced) throws IOException {
+  void whatWasSavedWhileTheOnlyWitnessWasDownIsKept(@TempDir Path unsynced) throws IOException {
+    assertKeepsWhatWasSentWithoutWitnesses(unsynced);
+  }
+
+  @Test
+  @Hospital.Witnesses(2)
+  void whatWasSentWhileEveryWitnessWasDownIsKeptOnceSaved(@TempDir Path unsynced)
+      throws IOException {
+    assertKeepsWhatWasSentWithoutWitnesses(unsynced);
+  }
+
+  private void assertKeepsWhatWasSentWithoutWitnesses(Path unsynced) throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Credentials bens = hospital.enrol("ben");
@@ -44,7 +55,7 @@ class DoubtfulTailTest {
     cluster.start(cluster.nodes());
     cluster.awaitSettled();
     cluster.witnesses().forEach(Server::kill);
-    saved(ward.send("stop dose"));
+    WitnessOutage.save(cluster, ward, "stop dose");
     Server leader = leaderOf(ward);
     ann.suspend();
     leader.kill();

@@ -9,6 +9,8 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -69,14 +71,21 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
   private static final int NODES = 3;
   private static final AtomicInteger TESTS = new AtomicInteger();
 
+  /** Gives a test a cluster of its own, with that many witnesses in place of one. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Witnesses {
+    int value();
+  }
+
   private record Servers(Path folder, LocalCluster cluster, EventLoopGroup group, DeviceHost host)
       implements AutoCloseable {
-    static Servers start() {
+    static Servers start(int witnesses) {
       try {
         Path folder = Files.createTempDirectory("chainmail-client");
         LocalCluster cluster =
             LocalCluster.create(
-                folder.resolve("cluster"), ClusterPlan.ofNodes(NODES).withShards(NODES));
+                folder.resolve("cluster"),
+                ClusterPlan.ofNodes(NODES).withShards(NODES).withWitnesses(witnesses));
         cluster.start();
         EventLoopGroup group = Transport.newGroup("devices", 4);
         return new Servers(folder, cluster, group, new DeviceHost(group, cluster.trustAnchor()));
@@ -111,10 +120,14 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
 
   @Override
   public void beforeEach(ExtensionContext context) {
-    servers =
-        (sharedBy == Servers.class ? context.getRoot() : context.getParent().orElseThrow())
-            .getStore(ExtensionContext.Namespace.GLOBAL)
-            .getOrComputeIfAbsent(sharedBy, _ -> Servers.start(), Servers.class);
+    Witnesses own = context.getRequiredTestMethod().getAnnotation(Witnesses.class);
+    if (own != null) {
+      servers = serversOf(context, own, own.value());
+    } else {
+      var sharers =
+          sharedBy == Servers.class ? context.getRoot() : context.getParent().orElseThrow();
+      servers = serversOf(sharers, sharedBy, 1);
+    }
     // An earlier test may have only just restarted it.
     await()
         .pollDelay(Duration.ZERO)
@@ -129,6 +142,12 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
                     .distinct()
                     .count()
                 == NODES);
+  }
+
+  private static Servers serversOf(ExtensionContext scope, Object key, int witnesses) {
+    return scope
+        .getStore(ExtensionContext.Namespace.GLOBAL)
+        .getOrComputeIfAbsent(key, _ -> Servers.start(witnesses), Servers.class);
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -47,7 +46,7 @@ final class LodgedWord {
     List<HostAndPort> authority = List.of(cluster.authorityServer().address());
     try (DirectoryMirror mirror = DirectoryMirror.start(node, folder, authority, _ -> {});
         WitnessedPositions words = new WitnessedPositions(node, mirror)) {
-      words.lodge(founding, shard, FAR);
+      eventually(() -> words.lodge(founding, shard, FAR));
       eventually(
           () -> {
             try (WitnessedPositions reader = new WitnessedPositions(node, mirror)) {
@@ -73,7 +72,9 @@ final class LodgedWord {
         "claims",
         in -> {
           ByteString cluster = ByteString.copyFrom(in.blob());
-          in.list(shard -> Map.entry(shard.u16(), Positions.of(shard.u64(), shard.u64())));
+          while (in.hasMore()) {
+            in.u8();
+          }
           return cluster;
         });
   }

@@ -22,10 +22,34 @@ import org.junit.jupiter.api.io.TempDir;
 /** Nodes are resumed from snapshots that hold their memory. A pause stands in for the snapshot. */
 class ResumedMemoryTest {
   @RegisterExtension final Hospital hospital = new Hospital(ResumedMemoryTest.class);
+  @TempDir Path folder;
 
   @Test
   @KnownIssue(failsAt = "a send at an index that may have been used")
-  void nothingIsSavedUntilTheyHaveHeardWhatCameAfter(@TempDir Path folder) throws IOException {
+  void withOneWitnessNothingIsSavedUntilTheyHaveHeardWhatCameAfter() throws IOException {
+    Conversation ward = resumedWithoutWitnesses();
+
+    assertIsNotSaved(ward.send("give dose"), ward);
+  }
+
+  @Test
+  @Hospital.Witnesses(2)
+  void nothingIsSavedUntilTheyHaveHeardWhatCameAfterNorOnceTheyHave() throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = resumedWithoutWitnesses();
+    int shard = ward.id().shard();
+    Send give = ward.send("give dose");
+    eventually(
+        () -> give.settled().isDone() || cluster.status().getShards(shard).getLeader().isEmpty());
+
+    cluster.witnesses().forEach(Server::start);
+
+    eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
+    get(ward.catchUp());
+    assertIsNotSaved(give, ward);
+  }
+
+  private Conversation resumedWithoutWitnesses() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Conversation ward = found(ann, hospital.device("ben"));
@@ -35,8 +59,10 @@ class ResumedMemoryTest {
     lostFuture.lodge(ward.id().shard(), folder);
     cluster.witnesses().forEach(Server::kill);
     cluster.nodes().forEach(Server::resume);
+    return ward;
+  }
 
-    Send give = ward.send("give dose");
+  private static void assertIsNotSaved(Send give, Conversation ward) {
     eventually(() -> give.settled().isDone() || get(ward.summary()).status().isStopped());
 
     assertThat(give.settled().getNow(Outcome.PENDING))

@@ -55,7 +55,18 @@ class RolledBackWitnessTest {
 
   @Test
   @KnownIssue(failsAt = "the index of a second message")
-  void norIsOneThatWasGivenOutWhileTheWitnessWasDown(@TempDir Path snapshots) throws IOException {
+  void norIsOneThatWasGivenOutWhileTheOnlyWitnessWasDown(@TempDir Path snapshots)
+      throws IOException {
+    sendWithoutWitnessesAndRollBack(snapshots);
+  }
+
+  @Test
+  @Hospital.Witnesses(2)
+  void norIsThatOfASendWhileBothOfTwoWereDown(@TempDir Path snapshots) throws IOException {
+    sendWithoutWitnessesAndRollBack(snapshots);
+  }
+
+  private void sendWithoutWitnessesAndRollBack(Path snapshots) throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Credentials bens = hospital.enrol("ben");
@@ -68,7 +79,7 @@ class RolledBackWitnessTest {
       Disks.copy(node.dataDir(), snapshots.resolve(node.name()));
     }
     cluster.nodes().forEach(Server::resume);
-    long index = saved(ward.send("stop dose")).index();
+    long index = WitnessOutage.save(cluster, ward, "stop dose").index();
     ann.suspend();
     ann.close();
 

@@ -1,5 +1,7 @@
 package org.chainmail.relay.lodging;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +11,7 @@ import org.chainmail.consensus.storage.Positions;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Role;
@@ -21,8 +24,15 @@ import org.chainmail.protocol.UserId;
  * witness can withhold it, but cannot close a shard.
  */
 record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positions) {
+  /** A node that knows only level 1 would drop a word with checksums as malformed. */
+  Lodgement at(Level level) {
+    return level.isAtLeast(Level.TWO)
+        ? this
+        : new Lodgement(node, cluster, Maps.transformValues(positions, Positions::bare));
+  }
+
   byte[] signedBy(Signer signer) {
-    byte[] claims =
+    Encoder all =
         new Encoder()
             .blob(cluster.toByteArray())
             .list(
@@ -30,8 +40,15 @@ record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positio
                 (each, out) ->
                     out.u16(each.getKey())
                         .u64(each.getValue().getTerm())
-                        .u64(each.getValue().getIndex()))
-            .toBytes();
+                        .u64(each.getValue().getIndex()));
+    Map<Integer, Position> summed = Maps.filterValues(positions, Position::hasChecksum);
+    if (!summed.isEmpty()) {
+      all.list(
+          summed.entrySet(),
+          (each, out) ->
+              out.u16(each.getKey()).raw(Ints.toByteArray(each.getValue().getChecksum())));
+    }
+    byte[] claims = all.toBytes();
     byte[] signature = signer.sign(Purpose.LODGED_POSITIONS, Purpose.LODGED_POSITIONS.hash(claims));
     return new Encoder()
         .version()
@@ -72,6 +89,12 @@ record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positio
     Map<Integer, Position> positions = new TreeMap<>();
     in.list(d -> Map.entry(d.u16(), Positions.of(d.u64(), d.u64())))
         .forEach(each -> positions.put(each.getKey(), each.getValue()));
+    if (in.hasMore()) {
+      for (var sum : in.list(d -> Map.entry(d.u16(), Ints.fromByteArray(d.raw(Integer.BYTES))))) {
+        positions.computeIfPresent(
+            sum.getKey(), (_, bare) -> bare.toBuilder().setChecksum(sum.getValue()).build());
+      }
+    }
     return new Lodgement(node, cluster, positions);
   }
 }

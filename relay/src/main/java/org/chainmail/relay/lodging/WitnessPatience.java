@@ -1,41 +1,25 @@
 package org.chainmail.relay.lodging;
 
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-
 /**
- * How long receipts wait for the witnesses. Chat must go on without them, so those that are late by
- * a second, at once or in a row, are not waited for in the next five.
+ * How long receipts wait for a lone witness. Chat must go on without it, so one that has been late
+ * for a second, at once or in bits, is not waited for in the next five. It counts ticks and not
+ * time, so that a node which was itself paused does not blame the witness.
  */
 final class WitnessPatience {
-  private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MOST_LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long EXCUSED_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MOST_LATE_TICKS = 10;
+  private static final int PROMPT_TICKS_FOR_A_LATE_ONE = 4;
+  private static final int MOST_DEBT = MOST_LATE_TICKS * PROMPT_TICKS_FOR_A_LATE_ONE;
+  private static final int EXCUSED_TICKS = 50;
 
-  private long lateNanos;
-  private OptionalLong excusedAtNanos = OptionalLong.empty();
+  private int debt;
+  private int excusedTicks;
 
-  /** 0 while they are excused. */
-  long allowedNanos(long nowNanos) {
-    return isExcused(nowNanos) ? 0 : PROMPT_NANOS + MOST_LATE_NANOS - lateNanos;
+  void onTick(boolean late) {
+    debt = Math.clamp(debt + (late ? PROMPT_TICKS_FOR_A_LATE_ONE : -1), 0, MOST_DEBT);
+    excusedTicks = debt == MOST_DEBT ? EXCUSED_TICKS : Math.max(0, excusedTicks - 1);
   }
 
-  /** Gives false if this wait has used the patience up. */
-  boolean onWaited(long startNanos, long nowNanos) {
-    if (isExcused(nowNanos)) {
-      return true; // Another shard's wait has.
-    }
-    long overNanos = nowNanos - startNanos - PROMPT_NANOS;
-    lateNanos = overNanos <= 0 ? 0 : lateNanos + overNanos;
-    if (lateNanos < MOST_LATE_NANOS) {
-      return true;
-    }
-    lateNanos = 0;
-    excusedAtNanos = OptionalLong.of(nowNanos);
-    return false;
-  }
-
-  private boolean isExcused(long nowNanos) {
-    return excusedAtNanos.isPresent() && nowNanos - excusedAtNanos.getAsLong() < EXCUSED_NANOS;
+  boolean isExcused() {
+    return excusedTicks > 0;
   }
 }

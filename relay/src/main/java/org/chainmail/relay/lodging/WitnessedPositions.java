@@ -5,6 +5,9 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -19,8 +22,10 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.WitnessRule;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
@@ -41,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * Lodges this node's shards' positions with every witness, and fetches all that they hold. A shard
  * whose disks were all rolled back can so find that it is behind. Thread-safe.
  */
-public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
+public final class WitnessedPositions implements OutsideRecord, MeterBinder, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessedPositions.class);
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
@@ -50,6 +55,12 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   /** A link that has owed an answer for this long may be dead without its socket knowing. */
   private static final int MOST_UNANSWERED_TICKS = 100;
+
+  /**
+   * A node that has lost every link may have been resumed from a snapshot, and the first witness to
+   * answer may be one that missed what came after. So the others get this long to answer too.
+   */
+  private static final int REGROUPING_TICKS = 10;
 
   /** Marks a shard of an earlier cluster. The bits below it hold any shard's number. */
   private static final int EARLIER = 1 << 14;
@@ -65,11 +76,18 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   private final Map<HostAndPort, WitnessLink> links = new HashMap<>();
   private final Set<HostAndPort> answered = new HashSet<>();
   private final Table<Source, Integer, Position> furthest = HashBasedTable.create();
+
+  /** Only what came from the witnesses, which this node's later words must not hide. */
+  private final Table<Source, Integer, Position> told = HashBasedTable.create();
+
   private final WitnessPatience patience = new WitnessPatience();
   private ByteString cluster = ByteString.EMPTY;
   private boolean hasReplicas;
   private boolean closed;
   private long revision;
+  private int regroupingTicks;
+  private boolean mayGoWithout;
+  private volatile boolean canLodge;
   private long ticks;
   private String awaited = "the witnesses";
   private boolean waiting = true;
@@ -79,56 +97,102 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     this.identity = identity;
     this.mirror = mirror;
     client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
+    review();
     loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
-  public synchronized void lodge(ByteString founding, int shard, Position committed) {
+  public synchronized boolean lodge(ByteString founding, int shard, Position committed) {
     belongTo(founding);
-    revision += raise(self(), shard, committed) ? 1 : 0;
-    long wanted = revision;
-    long startNanos = System.nanoTime();
-    long allowedNanos = patience.allowedNanos(startNanos);
-    if (allowedNanos == 0 || !awaitsWitness(wanted)) {
-      return;
+    if (!canLodge) {
+      return false;
     }
-    send();
-    long waitedNanos = 0;
+    Optional<Position> before = Optional.ofNullable(furthest.get(self(), shard));
+    revision += raise(furthest, self(), shard, committed) || revision == 0 ? 1 : 0;
+    long wanted = revision;
     try {
-      while (awaitsWitness(wanted) && waitedNanos < allowedNanos) {
-        TimeUnit.NANOSECONDS.timedWait(this, allowedNanos - waitedNanos);
-        waitedNanos = System.nanoTime() - startNanos;
+      while (!isKept(wanted) && isWorthWaiting()) {
+        send();
+        wait();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    if (!patience.onWaited(startNanos, System.nanoTime())) {
-      LOG.warn("The witnesses are slow, so for some seconds receipts will not wait for them");
+    if (isKept(wanted) || mayGoWithout) {
+      return true;
     }
+    // Sent later, it might replace a word that shows this node to have been rolled back.
+    furthest.remove(self(), shard);
+    Stream.of(Optional.ofNullable(told.get(self(), shard)), before)
+        .flatMap(Optional::stream)
+        .forEach(word -> raise(furthest, self(), shard, word));
+    return false;
   }
 
   /** One is enough, since a restart hears from them all. */
-  private boolean awaitsWitness(long wanted) {
-    return links.values().stream().anyMatch(link -> link.acknowledges && !link.isStuck())
-        && links.values().stream().noneMatch(link -> link.kept >= wanted);
+  private boolean isKept(long wanted) {
+    return links.values().stream().anyMatch(link -> link.kept >= wanted);
+  }
+
+  private boolean isWorthWaiting() {
+    return links.values().stream().anyMatch(WitnessLink::isLive)
+        && !(mayGoWithout && patience.isExcused());
+  }
+
+  @Override
+  public boolean canLodge() {
+    return canLodge;
+  }
+
+  /** Empty while this node could give receipts. */
+  public Optional<String> whyCannotLodge() {
+    if (canLodge) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        mirror.knowsWitnesses()
+            ? "messages wait, because no witness answers at "
+                + Joiner.on(" or ").join(mirror.witnesses())
+            : "messages wait for the authority's list of witnesses");
+  }
+
+  @Override
+  public void bindTo(MeterRegistry meters) {
+    Gauge.builder("chainmail.witnesses.unreachable", this::countUnreachable)
+        .description("Listed witnesses that do not answer this node")
+        .register(meters);
+  }
+
+  private synchronized long countUnreachable() {
+    return mirror.witnesses().stream()
+        .map(links::get)
+        .filter(link -> link == null || !link.isLive())
+        .count();
   }
 
   @Override
   public synchronized Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
     hasReplicas = true;
-    if (waiting) {
-      return Optional.empty();
-    }
+    return waiting ? Optional.empty() : Optional.of(wordsIn(furthest, founding, shard));
+  }
+
+  @Override
+  public synchronized Map<String, Position> heardSoFar(ByteString founding, int shard) {
+    hasReplicas = true;
+    return wordsIn(told, founding, shard);
+  }
+
+  private static Map<String, Position> wordsIn(
+      Table<Source, Integer, Position> all, ByteString founding, int shard) {
     Map<String, Position> words = new HashMap<>();
-    for (Source source : furthest.rowKeySet()) {
+    for (Source source : all.rowKeySet()) {
       // The disks may have gone back to a cluster that another has since replaced.
-      Position word =
-          furthest.get(source, source.cluster.equals(founding) ? shard : EARLIER | shard);
+      Position word = all.get(source, source.cluster.equals(founding) ? shard : EARLIER | shard);
       if (word != null) {
         words.merge(source.node, word, Positions::max);
       }
     }
-    return Optional.of(words);
+    return words;
   }
 
   @Override
@@ -153,7 +217,8 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
         .toList()
         .forEach(
             words ->
-                words.forEach((key, word) -> raise(self(), EARLIER | (key & (EARLIER - 1)), word)));
+                words.forEach(
+                    (key, word) -> raise(furthest, self(), EARLIER | (key & (EARLIER - 1)), word)));
   }
 
   @Override
@@ -171,7 +236,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     synchronized (this) {
       links.clear();
       closed = true;
-      notifyAll();
+      review();
     }
     Transport.shutDown(loop);
   }
@@ -181,12 +246,35 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       return;
     }
     List<HostAndPort> witnesses = mirror.witnesses();
-    if (waiting || ++ticks % TICKS_BETWEEN_LATER_DIALS == 0) {
+    // No restart will ask a witness that is off the list, so its answers must not count.
+    List.copyOf(links.values()).stream()
+        .filter(link -> !witnesses.contains(link.address))
+        .forEach(WitnessLink::hangUp);
+    if (waiting || !canLodge || ++ticks % TICKS_BETWEEN_LATER_DIALS == 0) {
       witnesses.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
     }
     endWaitIfAllAnswered();
-    send();
     List.copyOf(links.values()).forEach(WitnessLink::checkAlive);
+    boolean wasExcused = patience.isExcused();
+    patience.onTick(links.values().stream().anyMatch(WitnessLink::isLate));
+    if (mayGoWithout && patience.isExcused() && !wasExcused) {
+      LOG.warn("The witness is slow, so for some seconds receipts will not wait for it");
+    }
+    regroupingTicks = Math.max(0, regroupingTicks - 1);
+    review();
+    send();
+  }
+
+  /** After any change to the links, which may also end a leader's wait. */
+  private synchronized void review() {
+    mayGoWithout = mirror.knowsWitnesses() && WitnessRule.mayGoWithout(mirror.witnesses());
+    if (links.values().stream().noneMatch(WitnessLink::isLive)) {
+      regroupingTicks = REGROUPING_TICKS;
+    } else if (links.values().stream().allMatch(WitnessLink::isLive)) {
+      regroupingTicks = 0;
+    }
+    canLodge = mayGoWithout || regroupingTicks == 0;
+    notifyAll();
   }
 
   private void send() {
@@ -196,6 +284,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       // It takes the place of the last, so it repeats what this node lodged before it restarted.
       byte[] frame =
           new Lodgement(identity.certificate().subject(), cluster, furthest.row(self()))
+              .at(mirror.directory().level())
               .signedBy(identity.signer());
       behind.forEach(link -> link.send(frame));
     }
@@ -207,8 +296,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       awaited = "the authority's list of witnesses";
       return;
     }
-    List<HostAndPort> silent =
-        mirror.witnesses().stream().filter(it -> !answered.contains(it)).toList();
+    List<HostAndPort> silent = WitnessRule.stillToHear(mirror.witnesses(), answered);
     waiting &= !silent.isEmpty();
     awaited = "the witness at " + Joiner.on(" and ").join(silent);
   }
@@ -226,24 +314,32 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
         .whenCompleteAsync(
             (connection, _) -> {
               if (connection == null) {
-                drop(address);
+                drop(link);
               }
             },
             loop);
   }
 
-  private synchronized void drop(HostAndPort address) {
-    WitnessLink lost = links.remove(address);
-    if (lost != null && lost.heard) {
+  private synchronized void drop(WitnessLink lost) {
+    if (links.remove(lost.address, lost) && lost.heard) {
       ticks = TICKS_BETWEEN_LATER_DIALS - 1;
     }
-    notifyAll();
+    review();
   }
 
   private synchronized void onHeard(WitnessLink link, List<Lodgement> held, boolean acknowledges) {
+    if (!link.equals(links.get(link.address))) {
+      link.hangUp(); // It left the list while it was being dialled.
+      return;
+    }
     for (Lodgement each : held) {
       Source source = new Source(each.cluster(), each.node().name());
-      each.positions().forEach((shard, position) -> raise(source, shard, position));
+      each.positions()
+          .forEach(
+              (shard, position) -> {
+                raise(furthest, source, shard, position);
+                raise(told, source, shard, position);
+              });
     }
     if (!link.heard) {
       noteEarlierShards();
@@ -251,22 +347,23 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     } else if (acknowledges && !link.unanswered.isEmpty()) {
       link.kept = link.unanswered.remove();
       link.unansweredTicks = 0;
-      notifyAll();
     }
     link.heard = true;
     answered.add(link.address);
     endWaitIfAllAnswered();
+    review();
   }
 
   private Source self() {
     return new Source(cluster, identity.certificate().subject().name());
   }
 
-  private boolean raise(Source source, int shard, Position position) {
-    Position before = furthest.get(source, shard);
+  private static boolean raise(
+      Table<Source, Integer, Position> words, Source source, int shard, Position position) {
+    Position before = words.get(source, shard);
     boolean further = before == null || !Positions.reaches(before, position);
     if (further) {
-      furthest.put(source, shard, position);
+      words.put(source, shard, position);
     }
     return further;
   }
@@ -303,8 +400,20 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       }
     }
 
-    boolean isStuck() {
-      return unansweredTicks > STUCK_TICKS;
+    boolean isLive() {
+      return acknowledges && unansweredTicks <= STUCK_TICKS;
+    }
+
+    /** Whether it has owed an answer for a whole tick. */
+    boolean isLate() {
+      return unansweredTicks > 1;
+    }
+
+    void hangUp() {
+      drop(this);
+      if (connection != null) {
+        connection.close(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
+      }
     }
 
     /**
@@ -334,7 +443,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
     @Override
     public void onClose(Disconnect why) {
-      drop(address);
+      drop(this);
     }
   }
 }

@@ -454,13 +454,19 @@ final class Leadership {
     return CompletableFuture.supplyAsync(
         () -> {
           readerWaits.record(services.scheduler().nanoTime() - queuedNanos, TimeUnit.NANOSECONDS);
-          // A former leader applies late, as any follower does, so its store may lack a commit.
-          if (sequencer.isStopped()) {
-            throw new CancellationException("the term has ended");
-          }
-          return read.get();
+          requireLeading();
+          T answer = read.get();
+          requireLeading();
+          return answer;
         },
         services.scheduler()::read);
+  }
+
+  /** A former leader's store may lack a commit, or hold one that no witness has heard of. */
+  private void requireLeading() {
+    if (sequencer.isStopped()) {
+      throw new CancellationException("the term has ended");
+    }
   }
 
   @SuppressWarnings("NullAway") // The value of a CompletableFuture<Void>.

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -54,6 +56,7 @@ final class Publisher {
   private long forgottenThrough;
   private long position;
   private long cursorsSentNanos;
+  private final AtomicLong dismissals = new AtomicLong();
 
   Publisher(int shard, ShardServices services, Whereabouts whereabouts, PushMemory memory) {
     trails = new RecentPushes(memory, whereabouts);
@@ -166,14 +169,19 @@ final class Publisher {
     List<Change> missed =
         recent.stream().filter(c -> complete && c.position > request.getAfter()).toList();
     Following.Builder following = Following.newBuilder().setPosition(position);
+    long dismissalsBefore = dismissals.get();
+    BooleanSupplier stillLeads = () -> dismissals.get() == dismissalsBefore;
     return store -> {
-      following.setComplete(complete && replay(gateway, missed, store));
-      send(gateway, PeerMessage.newBuilder().setFollowing(following));
+      following.setComplete(complete && replay(gateway, missed, store, stillLeads));
+      if (stillLeads.getAsBoolean()) {
+        send(gateway, PeerMessage.newBuilder().setFollowing(following));
+      }
     };
   }
 
   /** Gives up before it would overflow the link, which would only start the replay again. */
-  private boolean replay(String gateway, List<Change> changes, ChainStore store) {
+  private boolean replay(
+      String gateway, List<Change> changes, ChainStore store, BooleanSupplier stillLeads) {
     Audiences replayed = new Audiences(whereabouts);
     int number = whereabouts.numberOf(gateway);
     Reads reads = new Reads(store, services.signer());
@@ -192,6 +200,9 @@ final class Publisher {
           bytes += delivery.getSerializedSize();
         }
       }
+      if (!stillLeads.getAsBoolean()) {
+        return false; // What was read may be of commits that no witness has heard of.
+      }
       services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));
     }
     return true;
@@ -203,6 +214,7 @@ final class Publisher {
 
   /** This replica no longer leads. */
   synchronized void dismissFollowers() {
+    dismissals.incrementAndGet();
     followers.forEach(
         g -> send(g, PeerMessage.newBuilder().setNotLeading(NotLeading.newBuilder())));
     followers.clear();

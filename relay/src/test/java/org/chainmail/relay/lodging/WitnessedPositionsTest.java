@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +26,7 @@ import org.chainmail.authority.AuthorityServer;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -51,7 +54,8 @@ class WitnessedPositionsTest {
   private final EventLoopGroup group = Transport.newGroup("witnesses", 1);
   private final List<HostAndPort> witnesses = List.of(freeAddress(), freeAddress());
   private final AtomicInteger hangUps = new AtomicInteger();
-  private volatile boolean acknowledges;
+  private volatile Set<Integer> hung = Set.of();
+  private volatile Runnable beforeAnswering = () -> {};
   private Authority authority;
   private Identity self;
   private DirectoryMirror mirror;
@@ -61,10 +65,14 @@ class WitnessedPositionsTest {
     parts.register(() -> Transport.shutDown(group));
     authority = Authority.create(folder.resolve("authority"));
     parts.register(authority::close);
-    var server =
-        AuthorityServer.start(authority, AuthorityConfig.local(List.of(freeAddress()), witnesses));
-    parts.register(server::close);
     self = authority.newIdentity(Role.RELAY, "n1");
+    list(witnesses, folder);
+  }
+
+  private void list(List<HostAndPort> listed, Path folder) throws IOException {
+    var server =
+        AuthorityServer.start(authority, AuthorityConfig.local(List.of(freeAddress()), listed));
+    parts.register(server::close);
     mirror =
         DirectoryMirror.start(self, folder.resolve("mirror"), List.of(server.address()), _ -> {});
     parts.register(mirror::close);
@@ -104,6 +112,7 @@ class WitnessedPositionsTest {
   void aRestartedNodeRepeatsItsEarlierWordToAWitnessThatComesLate() throws Exception {
     BlockingQueue<byte[]> early = startWitness(0, word(self, CLUSTER, FAR));
     WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(node::canLodge);
     node.lodge(CLUSTER, 0, NEAR);
     node.lodge(CLUSTER, 1, NEAR);
     Map<Integer, Position> expected = Map.of(0, FAR, 1, NEAR);
@@ -183,15 +192,53 @@ class WitnessedPositionsTest {
   }
 
   @Test
-  void aLeaderWaitsForAWitnessUntilThatHasUsedUpItsPatience() throws Exception {
-    BlockingQueue<byte[]> heard = startWitness(0);
+  void oneOfTwoWitnessesIsEnoughAndNoneIsNot() throws Exception {
+    WitnessedPositions node = startNode();
+    assertThat(node.lodge(CLUSTER, 0, NEAR)).isFalse();
+    assertThat(node.whyCannotLodge()).get().asString().contains(witnesses.get(1).toString());
+
+    BlockingQueue<byte[]> heard = startWitness(1);
+    await().atMost(PATIENCE).until(node::canLodge);
+
+    assertThat(node.lodge(CLUSTER, 0, FAR)).isTrue();
+    assertThat(positionsIn(heard.remove())).isEqualTo(Map.of(0, FAR));
+  }
+
+  @Test
+  void twoWitnessesThatHangAreNeverExcused() throws Exception {
+    hung = Set.of(0, 1);
+    startWitness(0);
     startWitness(1);
-    acknowledges = true;
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(node::canLodge);
+
+    assertThat(node.lodge(CLUSTER, 0, NEAR)).isFalse();
+    assertThat(node.lodge(CLUSTER, 0, NEAR)).isFalse();
+    assertThat(node.lodge(CLUSTER, 0, FAR)).isFalse();
+    assertThat(node.lodged(CLUSTER, 0)).as("what it would tell a witness later").contains(Map.of());
+  }
+
+  @Test
+  void aNodeThatDoesNotKnowWhoTheWitnessesAreGivesNoReceipt(@TempDir Path empty) throws Exception {
+    mirror = DirectoryMirror.start(self, empty, List.of(freeAddress()), _ -> {});
+    parts.register(mirror::close);
+
+    assertThat(startNode().lodge(CLUSTER, 0, NEAR)).isFalse();
+  }
+
+  @Test
+  void aLoneWitnessIsWaitedForUntilItHasUsedUpItsPatience(@TempDir Path folder) throws Exception {
+    list(witnesses.subList(0, 1), folder);
+    try (WitnessedPositions early = new WitnessedPositions(self, mirror)) {
+      assertThat(early.lodge(CLUSTER, 0, NEAR)).as("while it is down").isTrue();
+    }
+    hung = Set.of(0);
+    BlockingQueue<byte[]> heard = startWitness(0);
     WitnessedPositions node = startNode();
     await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
 
     long startNanos = System.nanoTime();
-    node.lodge(CLUSTER, 0, FAR);
+    assertThat(node.lodge(CLUSTER, 0, FAR)).isTrue();
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofSeconds(1));
@@ -199,16 +246,50 @@ class WitnessedPositionsTest {
   }
 
   @Test
-  void witnessesThatAreLateOnceOrInARowAreExcusedForAWhile() {
-    long second = Duration.ofSeconds(1).toNanos();
+  void aNodeThatStoodStillItselfDoesNotExcuseItsWitness(@TempDir Path folder) throws Exception {
+    list(witnesses.subList(0, 1), folder);
+    BlockingQueue<byte[]> heard = startWitness(0);
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+    beforeAnswering =
+        () -> {
+          synchronized (node) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          }
+        };
+    node.lodge(CLUSTER, 0, NEAR);
+    beforeAnswering = () -> {};
+
+    node.lodge(CLUSTER, 0, FAR);
+
+    assertThat(List.copyOf(heard)).map(this::positionsIn).contains(Map.of(0, FAR));
+  }
+
+  @Test
+  void aLoneWitnessThatIsLateOnceOrAgainAndAgainIsExcusedForAWhile() {
+    assertThat(isExcusedAfter("L".repeat(9))).isFalse();
+    assertThat(isExcusedAfter("L".repeat(10))).isTrue();
+    assertThat(isExcusedAfter("L".repeat(10) + ".".repeat(49))).isTrue();
+    assertThat(isExcusedAfter("L".repeat(10) + ".".repeat(50))).isFalse();
+    assertThat(isExcusedAfter("LLLLLL..".repeat(2))).isTrue();
+    assertThat(isExcusedAfter("LL........".repeat(100))).isFalse();
+  }
+
+  @Test
+  void aChecksumIsLodgedOnlyOnceEveryNodeCanReadIt() {
+    Position summed = FAR.toBuilder().setChecksum(-7).build();
+    var word = new Lodgement(self.certificate().subject(), CLUSTER, Map.of(0, summed, 1, NEAR));
+
+    assertThat(positionsIn(word.at(Level.ONE).signedBy(self.signer())))
+        .isEqualTo(Map.of(0, FAR, 1, NEAR));
+    assertThat(positionsIn(word.at(Level.TWO).signedBy(self.signer()))).isEqualTo(word.positions());
+  }
+
+  /** One character for each tick, and L for a late one. */
+  private static boolean isExcusedAfter(String ticks) {
     WitnessPatience patience = new WitnessPatience();
-    assertThat(patience.onWaited(0, second * 7 / 10)).isTrue();
-    assertThat(patience.onWaited(second, second)).isTrue();
-    assertThat(patience.onWaited(second, second * 17 / 10)).isTrue();
-    assertThat(patience.allowedNanos(2 * second)).isEqualTo(second / 2);
-    assertThat(patience.onWaited(2 * second, second * 25 / 10)).isFalse();
-    assertThat(patience.allowedNanos(7 * second)).isZero();
-    assertThat(patience.allowedNanos(8 * second)).isGreaterThan(second);
+    ticks.chars().forEach(tick -> patience.onTick(tick == 'L'));
+    return patience.isExcused();
   }
 
   private WitnessedPositions startNode() {
@@ -234,15 +315,16 @@ class WitnessedPositionsTest {
         group,
         (connection, _) -> {
           Lodgements all =
-              Lodgements.newBuilder()
-                  .setAcknowledges(acknowledges)
-                  .addAllLodgements(List.of(held))
-                  .build();
+              Lodgements.newBuilder().setAcknowledges(true).addAllLodgements(List.of(held)).build();
           group.execute(() -> connection.send(all));
           return new FrameHandler() {
             @Override
             public void onFrame(ByteBuf frame) {
               heard.add(ByteBufUtil.getBytes(frame));
+              beforeAnswering.run();
+              if (!hung.contains(number)) {
+                connection.send(Lodgements.newBuilder().setAcknowledges(true).build());
+              }
             }
 
             @Override

@@ -147,6 +147,43 @@ class OverloadTest {
     assertThat(link.nextAnswer().hasDelivery()).isTrue();
   }
 
+  @Test
+  void aReadThatOutlastsTheLeadShowsNothingThatWasAppliedSince() throws Exception {
+    barrier.complete(null);
+    var _ = stopLeadingAndApplyInMidRead();
+
+    read("bob");
+
+    assertThat(link.nextAnswer().getFailure().getReason()).isEqualTo(Failure.Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void norDoesAReplay() throws Exception {
+    commitLargeMessages(1);
+    CompletableFuture<Void> applied = stopLeadingAndApplyInMidRead();
+
+    shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
+
+    applied.get();
+    assertThat(link.next().hasNotLeading()).isTrue();
+    assertThat(link.sent.poll(1, TimeUnit.SECONDS)).isNull();
+  }
+
+  private CompletableFuture<Void> stopLeadingAndApplyInMidRead() {
+    CompletableFuture<Void> applied = new CompletableFuture<>();
+    link.beforeReading =
+        () -> {
+          try {
+            leader.onLeaderStop();
+            commit(staff.message("alice", state, "no witness has this"));
+            applied.complete(null);
+          } catch (IOException e) {
+            applied.completeExceptionally(e);
+          }
+        };
+    return applied;
+  }
+
   private static boolean isBusy(RelayFrame answer) {
     return answer.getFailure().getReason() == Failure.Reason.BUSY;
   }
@@ -194,6 +231,7 @@ class OverloadTest {
   /** A cluster whose one link never drains by itself. */
   static final class SlowLink implements Cluster {
     final AtomicLong unsent = new AtomicLong();
+    volatile Runnable beforeReading = () -> {};
     private final BlockingQueue<byte[]> sent = new LinkedBlockingQueue<>();
 
     PeerMessage next() throws InterruptedException, IOException {
@@ -215,6 +253,7 @@ class OverloadTest {
 
     @Override
     public long unsentBytes(String node) {
+      beforeReading.run();
       return unsent.get();
     }
 

@@ -1,0 +1,96 @@
+package org.chainmail.consensus.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Disk;
+import org.chainmail.consensus.storage.LogRecord;
+import org.chainmail.consensus.storage.Positions;
+import org.chainmail.consensus.storage.SegmentLog;
+
+/**
+ * Says how far one replica may give receipts: as far as a witness has heard, and only while nothing
+ * that the witnesses tell shows that its log went back in time. Thread-safe.
+ */
+final class Clearance {
+  private final ReplicaContext context;
+  private volatile long receiptedThrough;
+
+  /** Spares reading the same old entries at every commit. */
+  private volatile List<Position> matched = List.of();
+
+  Clearance(ReplicaContext context) {
+    this.context = context;
+  }
+
+  static int checksum(ByteBuffer command) {
+    return Disk.crc(command.duplicate());
+  }
+
+  /** Blocks for a witness's answer. Gives whether the leader may now show that commit to anyone. */
+  boolean clear(Position committed) throws IOException {
+    if (context.group() == Groups.META) {
+      return true;
+    }
+    // Before, since this word replaces one that may be the proof. After, since a witness that was
+    // reached only meanwhile has first told what it holds.
+    if (refutes(committed)
+        || !context.lodge(committed)
+        || refutes(committed)
+        || context.store().state().hasCutAfter()) {
+      return false;
+    }
+    receiptedThrough = committed.getIndex();
+    return true;
+  }
+
+  /** The last entry that was cleared in this run, or 0. */
+  long receiptedThrough() {
+    return receiptedThrough;
+  }
+
+  /** Whether the witnesses know of a commit that is not in this log, were it to end there. */
+  boolean refutes(Position end) throws IOException {
+    return refutes(end, words());
+  }
+
+  boolean refutes(Position end, List<Position> words) throws IOException {
+    return !words.stream().allMatch(word -> Positions.holds(end, word)) || holdsARivalOf(words);
+  }
+
+  /** What the hosts have lodged, by the witnesses heard so far. A closed shard reuses no index. */
+  List<Position> words() {
+    if (context.isClosed() || context.group() == Groups.META) {
+      return List.of();
+    }
+    var hosts = Groups.hosts(context.placement());
+    return List.of(context.heardSoFar(false), context.heardSoFar(true)).stream()
+        .flatMap(words -> words.entrySet().stream())
+        .filter(word -> hosts.contains(word.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private boolean holdsARivalOf(List<Position> words) throws IOException {
+    SegmentLog log = context.store().log();
+    Position end = log.last(); // Read first: an entry that it holds is never replaced.
+    List<Position> held =
+        words.stream().filter(word -> word.hasChecksum() && Positions.holds(end, word)).toList();
+    for (Position word : held) {
+      if (!matched.contains(word)) {
+        LogRecord there = log.read(word.getIndex());
+        OptionalInt checksum =
+            there == null ? OptionalInt.empty() : OptionalInt.of(checksum(there.payload()));
+        if (WitnessRule.isRival(end, checksum, word)) {
+          return true;
+        }
+      }
+    }
+    matched = held;
+    return false;
+  }
+}

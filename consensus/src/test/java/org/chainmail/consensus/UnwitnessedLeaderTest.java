@@ -1,0 +1,129 @@
+package org.chainmail.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.consensus.TestCluster.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.storage.Positions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a shard does while its leader can lodge with no witness. */
+class UnwitnessedLeaderTest {
+  private static final Set<String> ALL = Set.of("n1", "n2", "n3");
+
+  private final TestWitness witness = new TestWitness();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void create(@TempDir Path folder) throws IOException {
+    cluster = new TestCluster(folder, 0).create(3, 1);
+    TestNode preferred = cluster.leader(0);
+    cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(TestNode::start);
+    await().until(() -> cluster.leader(0).equals(preferred));
+    cluster.commit(0, "admit");
+    cluster.awaitSettled();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aMachineStopsLeadingBeforeItAppliesWhatNoWitnessHasAndLeadsAgainOnceOneDoes() {
+    Queue<Boolean> ledAsItApplied = new ConcurrentLinkedQueue<>();
+    for (TestNode node : cluster.nodes) {
+      ListMachine machine = node.machines.get(0);
+      machine.beforeApplying = () -> ledAsItApplied.add(machine.leads());
+    }
+
+    commitUnwitnessed("give dose");
+
+    assertThat(ledAsItApplied).containsOnly(false);
+    await().until(() -> cluster.anyUp().status().getShards(0).getUnwitnessed());
+    assertThat(cluster.anyUp().status().getReady()).isFalse();
+
+    witness.cutOff = Set.of();
+    assertThat(cluster.leader(0).machines.get(0).appliedPosition())
+        .isLessThanOrEqualTo(furthest().getIndex());
+    cluster.commit(0, "stop dose");
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "give dose", "stop dose"));
+  }
+
+  @Test
+  void aNewLeaderShowsNothingEitherUntilAWitnessHasIt() {
+    TestNode first = commitUnwitnessed("give dose");
+    long before = appliedOn(cluster.without(first).getFirst());
+    first.crash();
+
+    // A new leader's first entry.
+    await().until(() -> cluster.without(first).stream().allMatch(node -> appliedOn(node) > before));
+    assertThat(cluster.findLeader(0, cluster.nodes)).isEmpty();
+
+    witness.cutOff = Set.of();
+    assertThat(cluster.leader(0).machines.get(0).appliedPosition())
+        .isLessThanOrEqualTo(furthest().getIndex());
+  }
+
+  @Test
+  void theLeadGoesToTheOnlyReplicaThatReachesAWitness() {
+    TestNode leader = commitUnwitnessed("give dose");
+    List<TestNode> others = cluster.without(leader);
+
+    witness.cutOff = Set.of(leader.name(), others.getFirst().name());
+
+    cluster.commit(0, "stop dose");
+    assertThat(cluster.leader(0)).isEqualTo(others.getLast());
+  }
+
+  /** As when every process is resumed from a snapshot, and a send comes before any witness does. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void whatResumedReplicasCommittedInPlaceOfLostEntriesIsNeverServed(int lostEntries) {
+    TestNode leader = commitUnwitnessed("give dose");
+    Position lost = Positions.of(furthest().getTerm(), furthest().getIndex() + lostEntries);
+    witness.lodge(0, leader.name(), lost.toBuilder().setChecksum(7).build());
+
+    witness.cutOff = Set.of();
+
+    assertThat(cluster.leader(0).commands(0)).contains("admit").doesNotContain("give dose");
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit"));
+    assertThat(leader.commands(0)).doesNotContain("give dose");
+  }
+
+  /** Gives the node that led. */
+  private TestNode commitUnwitnessed(String command) {
+    TestNode leader = cluster.leader(0);
+    witness.cutOff = ALL;
+    assertThat(leader.machines.get(0).propose(command)).failsWithin(TestCluster.DEADLINE);
+    cluster.awaitAgreement(0, cluster.nodes, List.of(command));
+    return leader;
+  }
+
+  private static long appliedOn(TestNode node) {
+    return node.status().getShards(0).getReplicasList().stream()
+        .filter(replica -> replica.getNode().equals(node.name()))
+        .mapToLong(replica -> replica.getAppliedPosition())
+        .reduce(node.machines.get(0).appliedPosition(), Math::max);
+  }
+
+  private Position furthest() {
+    return witness.lodgedFor(0).values().stream().reduce(Positions.START, Positions::max);
+  }
+}

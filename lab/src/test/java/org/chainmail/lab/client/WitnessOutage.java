@@ -1,0 +1,25 @@
+package org.chainmail.lab.client;
+
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.cluster.LocalCluster;
+
+/** Sends while every witness is down. */
+final class WitnessOutage {
+  private WitnessOutage() {}
+
+  /** Starts the last witness only if the shard stops for it. */
+  static Outcome.Saved save(LocalCluster cluster, Conversation ward, String text) {
+    Send send = ward.send(text);
+    Hospital.eventually(
+        () -> {
+          var shard = cluster.status().getShards(ward.id().shard());
+          return send.settled().isDone() || (shard.getUnwitnessed() && shard.getLeader().isEmpty());
+        });
+    if (!send.settled().isDone()) {
+      cluster.witnesses().getLast().start();
+    }
+    return Hospital.saved(send);
+  }
+}

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
@@ -52,6 +53,15 @@ public final class Addresses {
       byScore.put(Hash.digest((user + " " + address).getBytes(StandardCharsets.UTF_8)), address);
     }
     return List.copyOf(byScore.values());
+  }
+
+  public static long fingerprint(List<HostAndPort> addresses) {
+    return Hash.digest(
+            addresses.stream()
+                .map(HostAndPort::toString)
+                .collect(Collectors.joining(" "))
+                .getBytes(StandardCharsets.UTF_8))
+        .a();
   }
 
   private static MalformedException notAnAddress(String text) {

@@ -175,16 +175,13 @@ final class Datings {
     }
   }
 
-  /** Gives its conversation, if it is kept. */
-  Optional<ConversationId> onPledge(UserId user, Hash device, Pledge pledge) {
+  void onPledge(UserId user, Hash device, Pledge pledge) {
     ConversationId id = Protos.conversation(pledge.getConversation());
     MalformedException.requireAtMost(
         pledge.getHeadsCount(), PostLimits.PLEDGED_HEADS, "the number of heads in a pledge");
-    if (directory.isRevoked(device) || !store.hasFollower(user, id)) {
-      return Optional.empty();
+    if (!directory.isRevoked(device) && store.hasFollower(user, id)) {
+      heads.putPledged(id, device, DatedHeads.decode(pledge.getHeadsList()));
     }
-    heads.putPledged(id, device, DatedHeads.decode(pledge.getHeadsList()));
-    return Optional.of(id);
   }
 
   /** True if it wrote anything. */

@@ -100,6 +100,7 @@ final class DeviceSession implements FrameHandler {
   }
 
   void follow(Ownership ownership) {
+    greeted = false;
     bookmarks = Arrays.copyOf(bookmarks, ownership.witnesses().size());
     if (!ownership.isListed()) {
       close(Disconnect.Reason.UNAVAILABLE, WitnessService.UNLISTED);
@@ -137,9 +138,11 @@ final class DeviceSession implements FrameHandler {
       forwardReports(post);
     }
     for (Pledge pledge : post.getPledgesList()) {
-      rounds.forward(
-          Protos.conversation(pledge.getConversation()),
-          errand().setPledge(pledge).setDevice(Protos.bytes(device.id())).build());
+      Errand errand = errand().setPledge(pledge).setDevice(Protos.bytes(device.id())).build();
+      rounds
+          .routes()
+          .ownersOf(Protos.conversation(pledge.getConversation()))
+          .forEach(owner -> owner.sendSoon(errand));
     }
     for (ByteString evidence : post.getEvidenceList()) {
       ConversationId conversation = Evidence.decode(evidence.toByteArray()).conversation();
@@ -350,6 +353,7 @@ final class DeviceSession implements FrameHandler {
         Bulletin.newBuilder()
             .setPartitions(partitions)
             .setTakesInquiries(!greeted)
+            .setWitnessList(greeted ? 0 : rounds.routes().ownership().fingerprint())
             .addAllAnswers(answers)
             .setBacklog(rounds.grantBacklog(backlog))
             .setBusy(

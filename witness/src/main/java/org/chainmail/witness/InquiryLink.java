@@ -16,15 +16,18 @@ import org.chainmail.wire.witness.Errand;
 import org.chainmail.wire.witness.Errands;
 
 /**
- * Carries inquiries to one witness, so that they wait behind no reports. It also learns whether
- * that witness is there, and what it can serve.
+ * Carries inquiries and pledges to one witness, so that they wait behind no reports. It also learns
+ * whether that witness is there, and what it can serve.
  */
 final class InquiryLink extends DialledLink {
   private static final Duration BATCHING = Duration.ofMillis(2);
 
+  private static final Duration LATE_BATCHING = Duration.ofMillis(40);
+
   private final boolean paired;
   private final Runnable onChange;
   private final Throttle flusher;
+  private final Throttle lateFlusher;
 
   /** An owner answers one link's asks in order. */
   private final Queue<OpenInquiry> unanswered = new ArrayDeque<>();
@@ -40,6 +43,7 @@ final class InquiryLink extends DialledLink {
     super(witness, header, dialler);
     this.onChange = onChange;
     paired = header.hasShare();
+    lateFlusher = new Throttle(loop, LATE_BATCHING, () -> cut().run());
     flusher = new Throttle(loop, BATCHING, () -> cut().run());
   }
 
@@ -50,6 +54,12 @@ final class InquiryLink extends DialledLink {
   void send(Errand errand) {
     add(errand);
     flusher.request();
+  }
+
+  /** For what comes often, and is awaited by nobody. */
+  void sendSoon(Errand errand) {
+    add(errand);
+    lateFlusher.request();
   }
 
   /** Only while connected. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.chainmail.frames.Addresses;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.directory.ListedWitness;
 
@@ -16,6 +17,7 @@ public final class Ownership {
   private final String ownName;
   private final int position;
   private final boolean fed;
+  private final long fingerprint;
   private final List<List<Integer>> owners;
 
   /** Every witness must have a name. */
@@ -23,6 +25,7 @@ public final class Ownership {
     this.witnesses = witnesses;
     this.ownName = ownName;
     position = Lists.transform(witnesses, ListedWitness::name).indexOf(ownName);
+    fingerprint = Addresses.fingerprint(Lists.transform(witnesses, ListedWitness::address));
     fed = level.isAtLeast(Level.TWO);
     owners =
         fed && witnesses.size() > 1
@@ -32,6 +35,10 @@ public final class Ownership {
 
   List<ListedWitness> witnesses() {
     return witnesses;
+  }
+
+  long fingerprint() {
+    return fingerprint;
   }
 
   String ownName() {

@@ -137,12 +137,12 @@ final class PartitionOwner {
         errands,
         errand -> {
           switch (errand.getKindCase()) {
-            case REPORT, EVIDENCE, PLEDGE -> {
+            case REPORT, EVIDENCE -> {
               var _ = take(new UserId(errand.getUser()), errand, _ -> {});
             }
             case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
             case MARK -> standing.onMark(source, errand.getMark());
-            case SUBSCRIBE, UNSUBSCRIBE, ASK, KIND_NOT_SET -> {}
+            case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
           }
         });
   }
@@ -174,7 +174,9 @@ final class PartitionOwner {
         from.link().oweListing(from, errand.getSubscribe());
       }
       case UNSUBSCRIBE -> subscribers.remove(from);
-      case REPORT, EVIDENCE, PLEDGE ->
+      case PLEDGE ->
+          datings.onPledge(from.user(), Protos.hash(errand.getDevice()), errand.getPledge());
+      case REPORT, EVIDENCE ->
           take(from.user(), errand, held -> tell(from, held))
               .ifPresent(id -> feeds.pass(id, errand));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
@@ -185,11 +187,8 @@ final class PartitionOwner {
   /** Gives the conversation if the errand changed anything in it. */
   private Optional<ConversationId> take(
       UserId user, Errand errand, Consumer<HeldConversation> onOutOfDate) {
-    if (errand.hasReport()) {
-      return onReport(user, errand, onOutOfDate);
-    }
-    return errand.hasPledge()
-        ? datings.onPledge(user, Protos.hash(errand.getDevice()), errand.getPledge())
+    return errand.hasReport()
+        ? onReport(user, errand, onOutOfDate)
         : onEvidence(user, Evidence.decode(errand.getEvidence().toByteArray()));
   }
 

@@ -15,8 +15,9 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the witnesses are. The list from enrolment stands until none of them answers and the
- * authority names others, or none. The relay has no say in it.
+ * Where the witnesses are. The list from enrolment stands until the authority names others, or
+ * none. It is asked when none of them answers, or one knows another list. The relay has no say in
+ * it.
  */
 public final class KnownWitnesses {
   private static final String NOTE = "witnesses";
@@ -37,6 +38,8 @@ public final class KnownWitnesses {
   private final Task watch;
   private @Nullable List<HostAndPort> known;
   private @Nullable User user;
+  private long lastFingerprint;
+  private boolean outdated;
   private long nextAskMillis = Long.MIN_VALUE;
 
   public KnownWitnesses(
@@ -77,6 +80,14 @@ public final class KnownWitnesses {
     ask();
   }
 
+  /** The authority is asked only at the next look, so that all devices do not ask at once. */
+  void onWitnessKnows(long fingerprint) {
+    if (fingerprint != 0 && fingerprint != lastFingerprint) {
+      lastFingerprint = fingerprint;
+      outdated = fingerprint != Addresses.fingerprint(all());
+    }
+  }
+
   /** A question has gone unanswered. */
   void onMissed() {
     if (!all().isEmpty()) {
@@ -85,7 +96,7 @@ public final class KnownWitnesses {
   }
 
   private void ask() {
-    if (user == null || user.isInTouch() || steps.nowMillis() < nextAskMillis) {
+    if (user == null || (user.isInTouch() && !outdated) || steps.nowMillis() < nextAskMillis) {
       return;
     }
     nextAskMillis = steps.nowMillis() + PAUSE_MILLIS;
@@ -96,6 +107,7 @@ public final class KnownWitnesses {
 
   private void learn(List<String> texts) {
     List<HostAndPort> listed = texts.stream().map(Addresses::parse).toList();
+    outdated = false;
     if (!listed.equals(all())) {
       known = listed;
       store.putNote(NOTE, new Encoder().list(texts, (text, out) -> out.name(text)).toBytes());

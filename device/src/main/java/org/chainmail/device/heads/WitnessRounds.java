@@ -383,6 +383,7 @@ public final class WitnessRounds
     reconciler.onBulletin(bulletin);
     bulletin.getDossiersList().forEach(this::onDossier);
     inquiries.onBulletin(bulletin);
+    witnesses.onWitnessKnows(bulletin.getWitnessList());
     bulletin
         .getAnswersList()
         .forEach(

@@ -2,13 +2,43 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.content.Content;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
+import org.chainmail.witness.WitnessConfig;
 import org.junit.jupiter.api.Test;
 
 /** A restore takes the wraps of a key, and the one device that holds it is revoked. */
 class LostKeyTest extends DisasterWard {
+  @Test
+  void aDeviceThatCanFoundNoSuccessorWithoutItSeldomAsksTheWitness() {
+    SimulatedDevice tablet = enrol("nurse");
+    switchOff(sister, doctor, nurse);
+    restore(relay.backUp());
+    post(tablet, Content.of("is anyone there?"));
+    world.runFor(Duration.ofMinutes(3));
+    List<byte[]> bulletins = new ArrayList<>();
+    tablet.setLie(
+        ServerRole.WITNESS,
+        frame -> {
+          bulletins.add(frame);
+          return List.of(frame);
+        });
+
+    world.runFor(WitnessConfig.LONGEST_ROUND.multipliedBy(24));
+    assertThat(bulletins).as("one each round, and few answers").hasSizeLessThan(30);
+
+    sister.start();
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
   @Test
   @KnownIssue(failsAt = "what a member reads")
   void aMessageOutlastsItsKeysOnlyHolder() {

@@ -15,11 +15,16 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.View;
 import org.chainmail.device.heads.Kept;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.wire.witness.Dating;
@@ -69,6 +74,54 @@ class TwoOwnersTest extends DisasterWard {
     View joined = tablet.view(ward).orElseThrow();
     assertThat(joined.origin().oldest()).isPositive();
     assertThat(joined.standing().provisional()).isFalse();
+  }
+
+  @Test
+  void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
+    world.runFor(Duration.ofMinutes(11));
+    site.authority().machine().kill();
+    site.witnesses().subList(0, 2).forEach(witness -> sister.machine().cutWayTo(witness.machine()));
+
+    assertThat(outcomeOf(sister, removalOf(nurse))).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aPledgeReachesTheSecondOwnerBeforeTheFirstIsMissed() {
+    suspend(doctor, nurse);
+    sister.reroute(to -> to.getHost().equals(first.name()) ? Network.addressOf(second.name()) : to);
+    sister.cutFrom(ServerRole.WITNESS);
+    settle();
+    first.machine().cutPower();
+    beginSending(sister, "stop the heparin");
+    world.runUntil(() -> !outcomes.isEmpty(), Duration.ofSeconds(1));
+    switchOff(sister);
+    relay.nodes().forEach(node -> node.machine().kill());
+    settle();
+    sister.revoke();
+    settle();
+
+    assertThat(datingOf(sister).getPledgedList())
+        .contains(
+            Protos.bytes(sister.view(ward).orElseThrow().head().write(new Encoder()).toBytes()));
+  }
+
+  @Test
+  void aCopyTakesMoreRemovalsThanOnePageHolds() {
+    suspend(doctor, nurse);
+    Control addition =
+        new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false)));
+    for (int i = 0; i < PostLimits.REMOVALS + 10; i++) {
+      for (Control change : List.of(removalOf(nurse), addition)) {
+        outcomes.clear();
+        sister.run(it -> it.conversation(ward).change(change, it.newSendId(), noted()));
+        world.runUntil(() -> !outcomes.isEmpty(), Duration.ofMinutes(1));
+      }
+    }
+    switchOff(sister);
+
+    wipeInTurn();
+
+    assertThat(keptForTheDoctor().orElseThrow().removals()).hasSize(PostLimits.REMOVALS + 10);
   }
 
   @Test
@@ -191,7 +244,7 @@ class TwoOwnersTest extends DisasterWard {
         .doesNotContain(nurse.view(ward).orElseThrow().head());
   }
 
-  private List<Head> datedHeadsOf(SimulatedDevice revoked) {
+  private Dating datingOf(SimulatedDevice revoked) {
     wake(doctor);
     List<Dating> datings =
         await(
@@ -199,8 +252,12 @@ class TwoOwnersTest extends DisasterWard {
             (it, result) ->
                 it.heads().datings(ward, Set.of(revoked.certificate().id()), result::accept));
     assertThat(datings).singleElement().matches(dating -> !dating.getOpen());
+    return datings.getFirst();
+  }
+
+  private List<Head> datedHeadsOf(SimulatedDevice revoked) {
     return Lists.transform(
-        datings.getFirst().getHeadsList(),
+        datingOf(revoked).getHeadsList(),
         head -> Decoder.whole(head.toByteArray(), "head", Head::read));
   }
 

@@ -1,0 +1,70 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.chainmail.client.Outcome;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Control;
+import org.chainmail.wire.witness.Answer;
+import org.chainmail.wire.witness.Bulletin;
+import org.junit.jupiter.api.Test;
+
+/** The witnesses are far behind with reports. */
+class BusyWitnessTest extends DisasterWard {
+  private final Control removal = new Control.Members(List.of(nurse.user()), List.of());
+
+  @Test
+  void aRemovalIsRecordedThoughNoOtherReportIsTaken() {
+    editBulletins(it -> IntStream.range(0, it.getPartitions()).forEach(it::addUnreachable));
+
+    assertThat(outcomeOf(sister, removal)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void anAnswerCountsHoweverLateItIs() {
+    NavigableMap<Long, List<Answer>> byDueTime = new TreeMap<>();
+    editBulletins(
+        it -> {
+          byDueTime
+              .computeIfAbsent(world.millis() + 20_000, _ -> new ArrayList<>())
+              .addAll(it.getAnswersList());
+          it.clearAnswers();
+          Iterables.consumingIterable(byDueTime.headMap(world.millis()).values())
+              .forEach(it::addAllAnswers);
+        });
+
+    assertThat(outcomeOf(sister, removal)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void oneThatTakesNoInquiriesIsAskedInTheEarlierWay() {
+    editBulletins(it -> it.clearTakesInquiries().clearAnswers());
+    sister.cutFrom(ServerRole.WITNESS);
+
+    assertThat(outcomeOf(sister, removal)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private void editBulletins(Consumer<Bulletin.Builder> edit) {
+    sister.setLie(
+        ServerRole.WITNESS,
+        frame -> {
+          try {
+            Bulletin.Builder bulletin = Bulletin.parseFrom(frame).toBuilder();
+            edit.accept(bulletin);
+            return List.of(bulletin.build().toByteArray());
+          } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    settle();
+  }
+}

@@ -2,8 +2,10 @@ package org.chainmail.device.restoring;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.keys.Titles;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.Ruling;
@@ -57,6 +60,7 @@ import org.chainmail.wire.relay.Directory;
 public final class Restoration implements ActiveConversation.Restorer {
 
   private static final long RETRY_MILLIS = 1000;
+  private static final long LONGEST_RETRY_MILLIS = 60_000;
 
   private final ActiveConversations conversations;
   private final Steps steps;
@@ -70,6 +74,7 @@ public final class Restoration implements ActiveConversation.Restorer {
 
   private final WardParts wardParts;
   private final Set<ConversationId> preparing = new HashSet<>(0);
+  private final Map<ConversationId, Backoff> keyless = new HashMap<>(0);
   private final Impasses impasses;
 
   public Restoration(
@@ -222,7 +227,8 @@ public final class Restoration implements ActiveConversation.Restorer {
       old.outbox()
           .diversion()
           .moveTo(conversations.review(known.successor().get()).outbox().diversion());
-    } else if (lacksSuccessor(known) && preparing.add(id)) {
+    } else if (lacksSuccessor(known) && !preparing.contains(id) && takeTurnToFound(old)) {
+      preparing.add(id);
       // The relay may list one that was founded after an earlier restore.
       readiness.whenCaughtUp(
           () -> heads.kept(id, Long.MAX_VALUE, kept -> onWitnessAsked(id, kept)));
@@ -232,6 +238,28 @@ public final class Restoration implements ActiveConversation.Restorer {
           Long.MAX_VALUE,
           kept -> steps.task(() -> endImpasse(conversations.get(id), kept)).in(0));
     }
+  }
+
+  /** A device that has no key cannot found, and then asks only for a successor that was lost. */
+  private boolean takeTurnToFound(ActiveConversation old) {
+    ConversationId id = old.state.id();
+    if (Titles.toPassOn(old.state.view(), store).isPresent()) {
+      keyless.remove(id);
+      return true;
+    }
+    Backoff turns =
+        keyless.computeIfAbsent(
+            id,
+            _ ->
+                new Backoff(
+                    steps.task(() -> conversations.review(id)),
+                    RETRY_MILLIS,
+                    LONGEST_RETRY_MILLIS));
+    boolean due = turns.isReady();
+    if (due) {
+      turns.fail();
+    }
+    return due;
   }
 
   /** An admin founds another in the place of a false successor. Whoever is left out is told so. */

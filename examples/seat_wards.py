@@ -274,6 +274,8 @@ def read_rows(text: str) -> tuple[list[Row], bool]:
         title, admin = " ".join(row[ward].split()), row.get("admin", "").strip().lower()
         if DITTO.fullmatch(title) and not NO_WARD.fullmatch(title):
             raise csv.Error(f"{line} has {title!r} for a ward. Write its name out")
+        if re.search(r"[\x00-\x1f\x7f-\x9f]", title):
+            raise csv.Error(f"{line} has a control character in its ward")
         if admin not in YES | NO:
             print(f"{line} makes no admin, since {admin!r} is neither yes nor no", file=sys.stderr)
         rows.append(Row(line, title, as_login(row["login"]), admin in YES))
@@ -351,6 +353,8 @@ def known_encoding(name: str) -> str:
 
 
 if __name__ == "__main__":
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # A ward's name must not stop a run in an ASCII locale.
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("--encoding", type=known_encoding, default="utf-8")
     parser.add_argument("--empty-ward", choices=["above", "none"], default="")

@@ -230,6 +230,7 @@ class ExampleBotsTest {
         "ward,login/Ward 7,ada/Ward 7,ben/Ward 8,cleo/,dan | line 5",
         "login,ward/ada,Ward 7/ben,/cleo,Ward 8/dan, | line 3",
         "login,ward/ada,Ward 7/ben,ditto | line 3",
+        "login,ward/ada,Ward\0337 | control character",
         "login,ward,Second ward/ada,Ward 7,Ward 8 | second ward",
         "login,ward,ward/ada,Ward 7,Ward 8 | 'ward'"
       })

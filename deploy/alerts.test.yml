@@ -65,6 +65,18 @@ tests:
             exp_annotations: {summary: n1 refuses writes for lack of space. Its log says whose.}
       - {eval_time: 15m, alertname: ChainmailWritesRefused}
 
+  - name: a phone that is never given up, and never woken, is a failure
+    interval: 1m
+    input_series:
+      - {series: chainmail_web_pushes_overdue_total, values: 0+0x4 1+0x5}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: ChainmailPushesFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Some phones were not woken for urgent messages. The authority's log says whose, and why.
+
   - name: a push that is tried again is no failure, and one that is refused is
     interval: 1m
     input_series:

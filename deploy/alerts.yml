@@ -101,7 +101,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of space. Its log says whose."
       - alert: ChainmailPushesFailing
-        expr: sum without (result) (increase(chainmail_web_pushes_total{result=~"refused|given_up"}[15m])) > 0
+        expr: sum without (result) (increase(chainmail_web_pushes_total{result=~"refused|given_up"}[15m])) > 0 or increase(chainmail_web_pushes_overdue_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: Some phones were not woken for urgent messages. The authority's log says whose, and why.

@@ -8,8 +8,10 @@ import { icon } from "page/parts.js";
 import { hospital } from "./hospital.js";
 import { withdraw } from "./installation.js";
 
-/** In localStorage: the subscription that the authority was last given, and on which day. */
+/** In localStorage: the subscription that the authority was last given, and in which minute. */
 const TOLD = "wakes-at";
+
+class Ended extends Error {}
 
 const pushes = async () => (await navigator.serviceWorker.ready).pushManager;
 const isOn = () => localStorage.getItem(TOLD) !== null;
@@ -17,17 +19,39 @@ const isOn = () => localStorage.getItem(TOLD) !== null;
 let refused = globalThis.Notification?.permission === "denied";
 const isPossible = () => hospital.pushKey && "PushManager" in globalThis && !refused;
 
-/** Daily, since a restored authority may have lost it. */
-async function subscribe() {
+/** @param {unknown} error @param {string} name */
+const isFromBrowser = (error, name) => error instanceof DOMException && error.name === name;
+
+/** Whether the browser holds one that its service has ended, or that is for another authority's key. @param {unknown} error */
+const isStale = (error) => error instanceof Ended || isFromBrowser(error, "InvalidStateError");
+
+/** At each visit, since only the authority hears that a service has ended it. */
+async function tellAuthority() {
   const subscription = await (
     await pushes()
   ).subscribe({ userVisibleOnly: true, applicationServerKey: hospital.pushKey });
   const { endpoint, keys } = subscription.toJSON();
-  const told = `${endpoint} ${keys?.p256dh} ${new Date().toDateString()}`;
-  if (localStorage.getItem(TOLD) !== told) await post("wake-through", { endpoint, ...keys });
+  const told = `${endpoint} ${keys?.p256dh} ${Math.floor(Date.now() / 60_000)}`;
+  if (localStorage.getItem(TOLD) !== told && !(await post("wake-through", { endpoint, ...keys })))
+    throw new Ended("This browser's push service has ended its subscription. Try again later.");
   localStorage.setItem(TOLD, told);
   withdraw((tag) => tag === "unsubscribed");
 }
+
+async function unsubscribe() {
+  forgetWaking();
+  await (await (await pushes()).getSubscription())?.unsubscribe();
+}
+
+/** One at a time, or a tab could drop the subscription that another has just made. */
+const subscribe = () =>
+  navigator.locks.request("subscribing", () =>
+    tellAuthority().catch(async (error) => {
+      if (!isStale(error)) throw error;
+      await unsubscribe();
+      await tellAuthority();
+    }),
+  );
 
 async function turnOn() {
   await askToNotify();
@@ -40,8 +64,7 @@ async function turnOn() {
 
 export async function stopWaking() {
   await post("wake-through", { endpoint: "" });
-  localStorage.removeItem(TOLD);
-  await (await (await pushes()).getSubscription())?.unsubscribe();
+  await unsubscribe();
 }
 
 /** A browser can end a subscription at any time. If it gives no other, the offer comes back. */
@@ -49,10 +72,10 @@ async function renew() {
   if (!isOn() || !hospital.pushKey) return;
   refused = Notification.permission === "denied";
   try {
-    if (Notification.permission === "granted") return await subscribe();
+    if (Notification.permission === "granted") return await subscribe().then(redraw);
   } catch (error) {
     // Anything else is the network's fault, and the next visit tries again.
-    if (!(error instanceof DOMException && error.name === "NotAllowedError")) return;
+    if (isOn() && !isFromBrowser(error, "NotAllowedError")) return;
   }
   forgetWaking();
   redraw();

@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.chainmail.authority.page.PageServer;
 import org.chainmail.authority.page.Site;
+import org.chainmail.authority.web.WebProxy;
 import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.identity.Issuer;
@@ -32,6 +33,7 @@ public final class AuthorityMain {
 
   /** Returns only by failing. */
   public static void run(Path file, KeyCover cover) throws IOException, InterruptedException {
+    WebProxy.installFromEnvironment();
     Settings settings = AuthorityConfig.settings(file);
     AuthorityConfig config = AuthorityConfig.of(settings);
     Optional<Integer> metricsPort = settings.optionalPort("metrics_port");

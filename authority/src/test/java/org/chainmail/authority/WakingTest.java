@@ -133,6 +133,24 @@ class WakingTest {
   }
 
   @Test
+  void aSubscriptionThatHasEndedIsNotTakenAgainEvenAfterARestart() throws Exception {
+    subscribe(bob, "/ended");
+    answers.add(410);
+    wake("bob");
+    next();
+    Path file = hospital.folder().resolve("push").resolve(bob.certificate().id().toString());
+    await().until(() -> !Files.exists(file));
+
+    hospital.restart();
+
+    assertThatThrownBy(() -> subscribe(bob, "/ended")).hasMessageContaining("has ended");
+    assertThat(file).doesNotExist();
+    subscribe(bob, "/new");
+    wake("bob");
+    assertThat(next().path).isEqualTo("/new");
+  }
+
+  @Test
   void aRevokedPhoneSleepsOn() throws Exception {
     subscribe(bob, "/lost");
     subscribe(hospital.device("bob"), "/new");

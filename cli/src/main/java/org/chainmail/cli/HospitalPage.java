@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.function.Consumer;
 import org.chainmail.authority.page.Site;
+import org.chainmail.authority.web.WebProxy;
 import org.chainmail.authority.web.WebTrust;
 import org.chainmail.client.Device;
 import org.chainmail.client.FrontDoor;
@@ -28,7 +29,8 @@ record HospitalPage(FrontDoor door, boolean sharedPcsNeedProvider) {
       throw new CommandFailure("The address of the hospital's page must start with https://.");
     }
     URI file = Urls.asFolder(page).resolve(Site.SETTINGS);
-    try (HttpClient http = HttpClient.newBuilder().sslContext(WebTrust.ofThisMachine()).build()) {
+    WebProxy.installFromEnvironment();
+    try (HttpClient http = WebTrust.client(WebTrust.ofThisMachine()).build()) {
       HttpResponse<byte[]> response =
           http.send(
               HttpRequest.newBuilder(file).timeout(Duration.ofSeconds(30)).build(),

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.chainmail.authority.page.Site;
 import org.chainmail.authority.page.SiteCheck;
+import org.chainmail.authority.web.WebProxy;
 import org.chainmail.authority.web.WebTrust;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Urls;
@@ -72,7 +73,8 @@ final class PageCommands {
         throw misuse("give an https:// address, and a digest of 64 hexadecimal digits");
       }
       List<String> differences;
-      try (HttpClient http = HttpClient.newBuilder().sslContext(WebTrust.ofThisMachine()).build()) {
+      WebProxy.installFromEnvironment();
+      try (HttpClient http = WebTrust.client(WebTrust.ofThisMachine()).build()) {
         differences =
             new SiteCheck(http, page).differencesFrom(Hash.of(HexFormat.of().parseHex(digest)));
       }

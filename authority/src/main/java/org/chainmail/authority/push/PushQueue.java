@@ -41,6 +41,7 @@ final class PushQueue implements AutoCloseable {
   static final int SENT_AT_ONCE = 64;
   private static final Duration BETWEEN_PUSHES = Duration.ofSeconds(2);
   private static final int ATTEMPTS = 9;
+  private static final Duration LONG_REST = Duration.ofMinutes(1);
 
   /** A device that is owed a push, or has just had one. One push serves all of its askers. */
   private static final class Phone {
@@ -51,6 +52,9 @@ final class PushQueue implements AutoCloseable {
 
     /** How often it has been tried since it was last asked for. */
     int tries;
+
+    /** Only the worker that has made it busy uses this. */
+    int failuresInARow;
   }
 
   private final PushServices services;
@@ -64,6 +68,7 @@ final class PushQueue implements AutoCloseable {
   private final Map<Certificate, Phone> phones = new HashMap<>();
   private final Set<Certificate> putOff = new HashSet<>();
   private final Map<Result, AtomicLong> results = new EnumMap<>(Result.class);
+  private final AtomicLong overdue = new AtomicLong();
 
   PushQueue(
       PushServices services,
@@ -89,6 +94,8 @@ final class PushQueue implements AutoCloseable {
             FunctionCounter.builder("chainmail.web.pushes", count, AtomicLong::get)
                 .tag("result", Ascii.toLowerCase(result.name()))
                 .register(registry));
+    FunctionCounter.builder("chainmail.web.pushes.overdue", overdue, AtomicLong::get)
+        .register(registry);
   }
 
   void resume(String asker, List<Certificate> listed) throws IOException {
@@ -172,7 +179,7 @@ final class PushQueue implements AutoCloseable {
       failures = phone.tries++;
     }
     try {
-      Optional<Duration> retry = push(device, failures);
+      Optional<Duration> retry = push(device, phone, failures);
       synchronized (this) {
         retry.ifPresent(_ -> phone.askers.addAll(served));
         if (phone.askers.isEmpty() && !putOff.contains(device)) {
@@ -196,7 +203,8 @@ final class PushQueue implements AutoCloseable {
   }
 
   /** Gives the time after which to try again, if it should. */
-  private Optional<Duration> push(Certificate device, int failures) throws InterruptedException {
+  private Optional<Duration> push(Certificate device, Phone phone, int failures)
+      throws InterruptedException {
     PushSubscription subscription = subscriptionOf(device).orElse(null);
     if (subscription == null) {
       return Optional.empty();
@@ -210,10 +218,20 @@ final class PushQueue implements AutoCloseable {
       case GONE -> forget(device, subscription);
       case REFUSED, GIVEN_UP -> LOG.warn("Could not wake {}: {}", device, answer.why());
       case TRY_AGAIN -> {
+        reportIfOverdue(device, phone, answer);
         return Optional.of(Comparators.max(Duration.ofMillis(500L << failures), answer.rest()));
       }
     }
+    phone.failuresInARow = 0;
     return Optional.empty();
+  }
+
+  /** A phone that people keep asking for, or whose service asks for long rests, is not given up. */
+  private void reportIfOverdue(Certificate device, Phone phone, Answer answer) {
+    if (++phone.failuresInARow % ATTEMPTS == 0 || answer.rest().compareTo(LONG_REST) > 0) {
+      overdue.incrementAndGet();
+      LOG.warn("Still cannot wake {}: {}", device, answer.why());
+    }
   }
 
   /** A damaged subscription must not end the worker that meets it. */
@@ -228,9 +246,9 @@ final class PushQueue implements AutoCloseable {
   private void forget(Certificate device, PushSubscription ended) {
     LOG.info("{} cannot be woken until it opens the page: its subscription has ended", device);
     try {
-      subscriptions.remove(device.id(), ended);
+      subscriptions.markEnded(device.id(), ended);
     } catch (IOException e) {
-      LOG.warn("Could not delete the subscription of {}", device, e);
+      LOG.warn("Could not record that the subscription of {} has ended", device, e);
     }
   }
 

@@ -2,11 +2,12 @@ package org.chainmail.authority.push;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.zerodeplibs.webpush.EncryptedPushMessage;
 import com.zerodeplibs.webpush.MessageEncryptions;
 import com.zerodeplibs.webpush.PushMessage;
 import com.zerodeplibs.webpush.UserAgentMessageEncryptionKeyInfo;
+import io.netty.handler.codec.DateFormatter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -14,7 +15,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,21 +44,22 @@ final class PushSender implements AutoCloseable {
   /** The rest is how long the service has asked to be left alone. */
   record Answer(Result result, String why, Duration rest) {}
 
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration KEPT = Duration.ofHours(12);
   private static final int LONGEST_REST_SECONDS = 900;
   private static final int ANSWER_BYTES = 64 << 10;
   private static final int AUTH_BYTES = 16;
+  private static final int SALT_BYTES = 16;
+  private static final int RECORD_BYTES = 4096;
 
   /** Some services drop a push that has no content. */
   private static final PushMessage CONTENT = PushMessage.ofUTF8("urgent");
 
   private final Vapid vapid;
-  private final HttpClient http;
+  private final PushConnections connections;
 
   PushSender(Vapid vapid, SSLContext trust) {
     this.vapid = vapid;
-    http = HttpClient.newBuilder().sslContext(trust).connectTimeout(PATIENCE).build();
+    connections = new PushConnections(trust);
   }
 
   /** Throws unless a push could be sent with the subscription's keys, if it has any. */
@@ -74,15 +80,19 @@ final class PushSender implements AutoCloseable {
   /** Blocks. */
   Answer send(PushSubscription subscription) throws InterruptedException {
     URI endpoint = URI.create(subscription.getEndpoint());
+    HttpClient http = connections.current();
     // A request's own timeout ends with the headers, and would let a body hang for ever.
     CompletableFuture<HttpResponse<String>> response =
         http.sendAsync(
             request(endpoint, subscription),
             BodyHandlers.limiting(BodyHandlers.ofString(), ANSWER_BYTES));
     try {
-      return judge(response.get(PATIENCE.toSeconds(), TimeUnit.SECONDS));
+      return judge(response.get(PushConnections.PATIENCE.toSeconds(), TimeUnit.SECONDS));
     } catch (ExecutionException | TimeoutException e) {
       response.cancel(true);
+      if (e instanceof TimeoutException) {
+        connections.replace(http);
+      }
       return new Answer(
           Result.TRY_AGAIN, endpoint.getHost() + ": " + WebTrust.explain(e), Duration.ZERO);
     }
@@ -103,8 +113,13 @@ final class PushSender implements AutoCloseable {
     return request
         .header("Content-Type", content.mediaType())
         .header("Content-Encoding", content.contentEncoding())
-        .POST(BodyPublishers.ofByteArray(content.toBytes()))
+        .POST(BodyPublishers.ofByteArray(withRecordSize(content.toBytes())))
         .build();
+  }
+
+  /** The library gives the record's own size, and RFC 8291, section 4, asks for a greater one. */
+  private static byte[] withRecordSize(byte[] body) {
+    return ByteBuffer.wrap(body).putInt(SALT_BYTES, RECORD_BYTES).array();
   }
 
   private static boolean hasKeys(PushSubscription subscription) {
@@ -136,7 +151,6 @@ final class PushSender implements AutoCloseable {
           default -> status >= 500 ? Result.TRY_AGAIN : Result.REFUSED;
         };
     String said = headers.firstValue("X-WNS-Error-Description").orElse(fate + response.body());
-    int restSeconds = headers.firstValue("Retry-After").map(Ints::tryParse).orElse(0);
     return new Answer(
         result,
         "%s answered %d %s"
@@ -145,11 +159,25 @@ final class PushSender implements AutoCloseable {
                 status,
                 Ascii.truncate(
                     CharMatcher.inRange(' ', '~').negate().replaceFrom(said, ' '), 200, "...")),
-        Duration.ofSeconds(Math.clamp(restSeconds, 0, LONGEST_REST_SECONDS)));
+        Duration.ofSeconds(Math.clamp(restSeconds(headers), 0, LONGEST_REST_SECONDS)));
+  }
+
+  /** Retry-After gives seconds, or a date by the service's clock (RFC 9110, section 10.2.3). */
+  private static long restSeconds(HttpHeaders headers) {
+    Instant now = dateIn(headers, "Date").orElseGet(Instant::now);
+    return headers
+        .firstValue("Retry-After")
+        .map(Longs::tryParse)
+        .or(() -> dateIn(headers, "Retry-After").map(end -> now.until(end).toSeconds()))
+        .orElse(0L);
+  }
+
+  private static Optional<Instant> dateIn(HttpHeaders headers, String name) {
+    return headers.firstValue(name).map(DateFormatter::parseHttpDate).map(Date::toInstant);
   }
 
   @Override
   public void close() {
-    http.shutdownNow();
+    connections.close();
   }
 }

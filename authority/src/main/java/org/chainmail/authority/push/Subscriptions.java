@@ -1,6 +1,7 @@
 package org.chainmail.authority.push;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
@@ -11,29 +12,38 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.identity.PrivateFiles;
 
 /**
  * Where each device can be woken. Each has a file of up to three lines: the endpoint, and the key
- * and the secret in hexadecimal. Devices say so again daily. Thread-safe.
+ * and the secret in hexadecimal. Devices say so again as they open. The last that its push service
+ * ended is kept too, since a browser may not hear of that. Thread-safe.
  */
 final class Subscriptions {
   private static final HexFormat HEX = HexFormat.of();
+  private static final String ENDED = ".ended";
 
   private final Path folder;
   private final Map<Hash, PushSubscription> byDevice = new ConcurrentHashMap<>();
+  private final Set<PushSubscription> ended = ConcurrentHashMap.newKeySet();
 
   Subscriptions(Path folder) throws IOException {
     this.folder = folder;
     if (Files.isDirectory(folder)) {
       try (Stream<Path> files = Files.list(folder)) {
-        for (Path file :
-            files.filter(it -> it.getFileName().toString().matches("[0-9a-f]{64}")).toList()) {
-          byDevice.put(Hash.of(HEX.parseHex(file.getFileName().toString())), read(file));
+        for (Path file : files.toList()) {
+          String name = file.getFileName().toString();
+          if (name.matches("[0-9a-f]{64}")) {
+            byDevice.put(Hash.of(HEX.parseHex(name)), read(file));
+          } else if (name.endsWith(ENDED)) {
+            ended.add(read(file));
+          }
         }
       }
     }
@@ -53,6 +63,9 @@ final class Subscriptions {
   }
 
   synchronized void put(Hash device, PushSubscription subscription) throws IOException {
+    if (ended.contains(subscription)) {
+      throw new AuthorityRefusal(AuthorityRefusal.SUBSCRIPTION_ENDED);
+    }
     if (!of(device).equals(Optional.of(subscription))) {
       String lines =
           String.join(
@@ -66,10 +79,17 @@ final class Subscriptions {
     }
   }
 
-  /** Does nothing if the device has given another since. */
-  synchronized void remove(Hash device, PushSubscription subscription) throws IOException {
-    if (byDevice.remove(device, subscription)) {
+  synchronized void remove(Hash device) throws IOException {
+    if (byDevice.remove(device) != null) {
       Files.deleteIfExists(folder.resolve(device.toString()));
+    }
+  }
+
+  /** Does nothing if the device has given another since. */
+  synchronized void markEnded(Hash device, PushSubscription subscription) throws IOException {
+    if (byDevice.remove(device, subscription)) {
+      ended.add(subscription);
+      Files.move(folder.resolve(device.toString()), folder.resolve(device + ENDED), ATOMIC_MOVE);
     }
   }
 }

@@ -90,7 +90,7 @@ public final class Waker implements AutoCloseable {
   /** An empty endpoint ends the device's subscription. */
   public void subscribe(Certificate device, PushSubscription subscription) throws IOException {
     if (subscription.getEndpoint().isEmpty()) {
-      subscriptions.remove(device.id(), subscriptions.of(device.id()).orElse(subscription));
+      subscriptions.remove(device.id());
     } else if (services.matching(subscription.getEndpoint()).isPresent()) {
       PushSender.checkKeys(subscription);
       subscriptions.put(device.id(), subscription);

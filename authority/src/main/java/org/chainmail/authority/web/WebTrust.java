@@ -3,7 +3,9 @@ package org.chainmail.authority.web;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Authenticator;
 import java.net.UnknownHostException;
+import java.net.http.HttpClient;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -40,6 +43,13 @@ public final class WebTrust {
         named.isEmpty()
             ? SYSTEM_LISTS.stream().map(Path::of).filter(Files::isReadable).toList()
             : List.of(Path.of(named)));
+  }
+
+  /** Unlike the JDK's older client, this one uses the {@link WebProxy}'s password only if told. */
+  public static HttpClient.Builder client(SSLContext trust) {
+    HttpClient.Builder client = HttpClient.newBuilder().sslContext(trust);
+    Optional.ofNullable(Authenticator.getDefault()).ifPresent(client::authenticator);
+    return client;
   }
 
   public static SSLContext withAlso(List<Path> pemFiles) throws IOException {

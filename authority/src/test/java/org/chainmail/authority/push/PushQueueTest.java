@@ -168,6 +168,20 @@ class PushQueueTest {
     await().until(() -> count("taken") == 1);
   }
 
+  @Test
+  void aPhoneThatIsAskedForAllThroughAnOutageIsReported() throws Exception {
+    skipsRests = true;
+    queue.add("ada", List.of(ben));
+    for (int i = 0; i < 9; i++) {
+      Push push = service.next();
+      queue.add("ada", List.of(ben));
+      push.answer(503, "");
+    }
+    service.next();
+
+    assertThat(metrics.get("chainmail.web.pushes.overdue").functionCounter().count()).isOne();
+  }
+
   /** Fills every place, and gives one of the pushes that hold them. */
   private Push flood() throws InterruptedException {
     queue.add("flooder", strangers);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import com.nimbusds.jwt.SignedJWT;
 import com.zerodeplibs.webpush.key.PublicKeySources;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PushSenderTest {
   private volatile Instant now = Instant.now();
@@ -73,6 +75,33 @@ class PushSenderTest {
     assertThat(push.headers().get("Content-Encoding")).isEqualTo("aes128gcm");
     assertThat(push.headers().getInt("TTL")).isPositive();
     assertThat(decrypt(push.body())).isEqualTo("urgent\2");
+    assertThat(ByteBuffer.wrap(push.body()).getInt(16))
+        .as("the record size, which must exceed the record's (RFC 8291, section 4)")
+        .isGreaterThan(push.body().length - 86);
+  }
+
+  @Test
+  void aConnectionThatFallsSilentIsLeft() throws Exception {
+    taken(subscription);
+    service.deafenConnections();
+
+    assertThat(sender.send(subscription).result()).isEqualTo(Result.TRY_AGAIN);
+
+    assertThat(taken(subscription).protocol()).isEqualTo("h2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sun, 06 Nov 1994 08:52:20 GMT",
+        "Sunday, 06-Nov-94 08:52:20 GMT",
+        "Sun Nov  6 08:52:20 1994"
+      })
+  void aRestMayEndAtADateByTheServicesOwnClock(String end) throws Exception {
+    Future<Answer> sent = send(subscription);
+    service.next().answer(429, "", "Retry-After", end, "Date", "Sun, 06 Nov 1994 08:50:00 GMT");
+
+    assertThat(sent.get().rest()).hasSeconds(140);
   }
 
   @Test

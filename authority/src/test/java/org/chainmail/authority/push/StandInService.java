@@ -37,8 +37,10 @@ import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 
@@ -60,8 +62,8 @@ final class StandInService implements AutoCloseable {
               HttpResponseStatus.valueOf(status),
               Unpooled.copiedBuffer(text, UTF_8));
       response.headers().set("Content-Length", text.length());
-      if (header.length > 0) {
-        response.headers().set(header[0], header[1]);
+      for (int i = 0; i < header.length; i += 2) {
+        response.headers().set(header[i], header[i + 1]);
       }
       reply.accept(response);
     }
@@ -72,6 +74,7 @@ final class StandInService implements AutoCloseable {
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Channel listener;
+  private final List<Channel> connections = new CopyOnWriteArrayList<>();
 
   StandInService(Path folder) throws Exception {
     X509Bundle root =
@@ -101,7 +104,11 @@ final class StandInService implements AutoCloseable {
             .group(group)
             .channel(NioServerSocketChannel.class)
             .childHandler(
-                each(it -> it.pipeline().addLast(tls.newHandler(it.alloc()), new Negotiation())))
+                each(
+                    it -> {
+                      connections.add(it);
+                      it.pipeline().addLast(tls.newHandler(it.alloc()), new Negotiation());
+                    }))
             .bind("127.0.0.1", 0)
             .sync()
             .channel();
@@ -109,6 +116,19 @@ final class StandInService implements AutoCloseable {
 
   String origin() {
     return "https://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** As when a firewall forgets them: they stay open, and nothing arrives. */
+  void deafenConnections() {
+    for (Channel connection : connections) {
+      connection
+          .pipeline()
+          .addFirst(
+              new SimpleChannelInboundHandler<Object>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, Object lost) {}
+              });
+    }
   }
 
   Push next() throws InterruptedException {

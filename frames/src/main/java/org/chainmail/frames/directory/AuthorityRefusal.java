@@ -6,6 +6,9 @@ import java.io.IOException;
 public final class AuthorityRefusal extends IOException {
   private static final long serialVersionUID = 1;
 
+  /** The page acts on these words, so they must not change. */
+  public static final String SUBSCRIPTION_ENDED = "the push service has ended that subscription";
+
   private final boolean stored;
 
   public AuthorityRefusal(String why) {

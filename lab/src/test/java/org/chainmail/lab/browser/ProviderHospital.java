@@ -44,11 +44,12 @@ final class ProviderHospital implements AutoCloseable {
     pushService.createContext(
         "/",
         exchange -> {
+          int status = exchange.getRequestURI().getPath().equals("/ended") ? 410 : 201;
           pushes.add(
               exchange.getRequestURI()
                   + " "
                   + exchange.getRequestHeaders().getFirst("Content-Encoding"));
-          exchange.sendResponseHeaders(201, -1);
+          exchange.sendResponseHeaders(status, -1);
           exchange.close();
         });
     pushService.start();
@@ -77,6 +78,10 @@ final class ProviderHospital implements AutoCloseable {
 
   String pushOrigin() {
     return "http://127.0.0.1:" + pushService.getAddress().getPort();
+  }
+
+  Path authorityFolder() {
+    return cluster.authorityFolder();
   }
 
   Queue<String> pushes() {

@@ -50,6 +50,19 @@ class SignInScreensTest extends BrowserTest {
       };
       """;
 
+  /** Holds a subscription for another key, then one that its service ends, and then a good one. */
+  private static final String STALE_SUBSCRIPTIONS =
+      """
+      if (globalThis.PushManager) {
+        const unsubscribe = async () => (localStorage.held = localStorage.held ? "fresh" : "ended");
+        PushManager.prototype.getSubscription = async () => ({ unsubscribe });
+        PushManager.prototype.subscribe = async () => {
+          if (!localStorage.held) throw new DOMException("Another key", "InvalidStateError");
+          return { toJSON: () => ({ endpoint: `ORIGIN/${localStorage.held}` }) };
+        };
+      }
+      """;
+
   /** The clock goes back an hour, and five minutes pass once the page has read it. */
   private static final String SET_BACK_AND_LEFT_ALONE =
       """
@@ -79,6 +92,7 @@ class SignInScreensTest extends BrowserTest {
   @BeforeEach
   void start() throws IOException {
     hospital = once(ProviderHospital.class, ProviderHospital::new);
+    hospital.pushes().clear();
     colleague = hospital.device("oscar");
     network = new Network();
   }
@@ -302,6 +316,31 @@ class SignInScreensTest extends BrowserTest {
     await().until(() -> hospital.pushes().contains("/renewed aes128gcm"));
 
     aDeviceThatReplacesADamagedOneIsWokenToo(phone, cleo, ward);
+  }
+
+  @Test
+  void aSubscriptionThatCanWakeNobodyIsReplaced() throws IOException {
+    Tab phone = browse(hospital.link("eli"));
+    phone.page().context().grantPermissions(List.of("notifications"));
+    phone.join();
+    phone.page().addInitScript(STALE_SUBSCRIPTIONS.replace("ORIGIN", hospital.pushOrigin()));
+    phone.page().reload();
+    phone.press("Wake me for urgent messages");
+    assertThat(phone.button("Wake me for urgent messages")).isHidden();
+    Conversation ward = ward("Stroke", new UserId("eli"), "routine");
+    Content.of("come now").asUrgent().sendTo(ward, SendOptions.DEFAULT).settled().join();
+    await()
+        .atMost(Chromium.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(hospital.authorityFolder().resolve("push"))
+                    .isDirectoryContaining("glob:**.ended"));
+
+    phone.page().reload();
+
+    phone.page().waitForFunction("() => localStorage['wakes-at']?.includes('/fresh')");
+    Content.of("again").asUrgent().sendTo(ward, SendOptions.DEFAULT).settled().join();
+    await().atMost(Chromium.PATIENCE).until(() -> hospital.pushes().contains("/fresh null"));
   }
 
   /** The browser's subscription stays the same. */

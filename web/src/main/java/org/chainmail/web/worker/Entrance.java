@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.page.Call;
@@ -80,16 +82,25 @@ final class Entrance {
     if (account.signer().certificate().signIn().isEmpty()) {
       page.routes().add("POST join-again", call -> joinAgain(opened.account(), call));
       page.routes().add("POST leave", call -> leave(opened, call));
-      page.routes()
-          .add(
-              "POST wake-through",
-              call ->
-                  opened
-                      .device()
-                      .wakeThrough(
-                          subscription(call.request().json()), call.then(_ -> call.done())));
+      page.routes().add("POST wake-through", call -> wakeThrough(opened, call));
     }
     return opened;
+  }
+
+  private static void wakeThrough(BrowserHost opened, Call call) {
+    Callback<Boolean> isTaken = call.then(call::answer);
+    Consumer<ChainmailException> onFailure =
+        why -> {
+          if (AuthorityRefusal.SUBSCRIPTION_ENDED.equals(why.getMessage())) {
+            isTaken.accept(false);
+          } else {
+            isTaken.fail(why);
+          }
+        };
+    opened
+        .device()
+        .wakeThrough(
+            subscription(call.request().json()), Callback.of(_ -> isTaken.accept(true), onFailure));
   }
 
   private static PushSubscription subscription(Fields given) {

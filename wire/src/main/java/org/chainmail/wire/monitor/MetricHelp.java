@@ -31,6 +31,7 @@ final class MetricHelp implements MeterFilter {
           entry("snapshots.fetched", "Snapshots that replicas here have fetched to catch up"),
           entry("syncs", "Devices' requests for what they missed, by how each was answered"),
           entry("tls.certificate.remaining", "Time until this server's TLS certificate expires"),
+          entry("web.pushes.overdue", "Reports that a phone is still not woken after many tries"),
           entry("web.pushes", "Attempts to wake a phone, by their result"),
           entry("witness.bulletins", "Messages of heads that this witness has sent to devices"),
           entry("witness.devices", "Devices that are connected to this witness"),

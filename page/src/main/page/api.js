@@ -171,6 +171,7 @@ export function conversation(id) {
       }),
     /** @returns {Promise<string>} */
     continueInSuccessor: () => post(`${at}/continue`),
+    retire: () => post(`${at}/retire`),
     clearAlarm: () => post(`${at}/clear-alarm`),
     /** @returns {Promise<Code>} */
     code: () => get(`${at}/code`),

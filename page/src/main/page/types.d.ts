@@ -188,6 +188,8 @@ interface Detail {
   outgoing: Outgoing[];
   /** What someone about to write should know. */
   cautions: string[];
+  /** The other conversations in which admins have continued the same ward. */
+  rivals: string[];
   waitingFor: ("RELAY" | "BACKLOG" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "WITNESS" | "SECOND_WITNESS" | "RECORD" | "DECREE" | "REVOCATION_LIST" | "DISK_SPACE" | "OPERATOR" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;

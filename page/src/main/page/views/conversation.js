@@ -10,6 +10,7 @@ import { earlierParts, newestPart } from "../wards.js";
 import { composer, draftsAside } from "./composer.js";
 import { outbox } from "./outbox.js";
 import { conversationAvatar, icon, iconButton } from "../parts.js";
+import { rivalry } from "./rivalry.js";
 import { standingLine, standingPanel } from "./standing.js";
 import { timeline } from "./timeline.js";
 
@@ -67,7 +68,7 @@ function footer(open, detail) {
       <button class="link" @click=${() => go(open.id)}>Back to the newest messages</button>
     </p>`;
   if (open.canWrite)
-    return html`${detail.role && !detail.role.ended ? html`<p class="on-call">${whoHolds(detail.role)}.</p>` : nothing}${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${composer(open)}`;
+    return html`${detail.role && !detail.role.ended ? html`<p class="on-call">${whoHolds(detail.role)}.</p>` : nothing}${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${rivalry(open, detail.rivals)}${composer(open)}`;
   const why =
     detail.standing.state === "forked"
       ? "This conversation is frozen. Nothing more can be sent in it."

@@ -92,6 +92,15 @@ final class ChangeCommands {
     }
   }
 
+  @Command(name = "retire", description = "End one of a ward's two successors, as its admin.")
+  static final class Retire extends Change {
+    @Override
+    Send change(Device device, Conversation conversation) throws Exception {
+      await(device.catchUp());
+      return conversation.retire();
+    }
+  }
+
   @Command(name = "leave", description = "Leave a conversation.")
   static final class Leave extends Change {
     @Override

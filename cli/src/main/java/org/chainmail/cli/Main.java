@@ -67,6 +67,7 @@ public final class Main {
           AuditCommand.class,
           RecordsCommands.class,
           ContinueCommand.class,
+          ChangeCommands.Retire.class,
           AppCommand.class,
           DevicesCommand.class,
           SpareKeyCommands.Add.class,

@@ -85,6 +85,14 @@ final class Successors {
     return successors.getOrDefault(old.id(), List.of());
   }
 
+  /** Whether the user is out of this successor, and in another of the same conversation. */
+  boolean isRetired(Summary next) {
+    return !next.members().containsKey(device.user())
+        && predecessorOf(next).stream()
+            .flatMap(old -> of(old).stream())
+            .anyMatch(other -> other.members().containsKey(device.user()));
+  }
+
   Optional<Summary> predecessorOf(Summary next) {
     return Optional.ofNullable(predecessors.get(next.id()));
   }

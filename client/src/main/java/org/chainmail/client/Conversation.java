@@ -223,6 +223,14 @@ public final class Conversation
         thread, (core, send, watcher) -> core.conversation(id).continueInSuccessor(send, watcher));
   }
 
+  /**
+   * For an admin of one of two {@linkplain Summary#rivals rivals}: removes its members, so that the
+   * ward goes on only in the other.
+   */
+  public Send retire() {
+    return issue(SendId.random(), (core, send, watcher) -> core.retire(send, watcher));
+  }
+
   /** From the device's disk. Fails if the device has not heard of this conversation. */
   public CompletableFuture<Summary> summary() {
     return ask((core, result) -> core.summary(result));

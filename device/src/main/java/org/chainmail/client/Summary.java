@@ -31,6 +31,7 @@ import org.chainmail.protocol.UserId;
  * @param duty the on-call role that it is with, if any
  * @param restore the authority's word that the relay was restored, if that closed this conversation
  * @param successor where it then goes on, once anybody has written. Sends and changes lead there
+ * @param rivals other conversations in which admins have continued the same one by hand
  */
 public record Summary(
     ConversationId id,
@@ -49,7 +50,10 @@ public record Summary(
     Optional<Duty> duty,
     Optional<RestoreNotice> restore,
     Optional<ConversationId> successor,
+    List<Rival> rivals,
     Status status) {
+  /** A conversation that the same ward also goes on in, until an admin retires one of the two. */
+  public record Rival(ConversationId id, List<UserId> admins) {}
 
   /** Whether the user is a member only as the records keeper, and so owes no answer. */
   public boolean isOnlyKeeper(UserId user) {

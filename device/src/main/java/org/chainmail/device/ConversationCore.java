@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Item;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
@@ -27,6 +28,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
@@ -44,6 +46,7 @@ import org.chainmail.device.sending.Changes;
 import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -378,6 +381,25 @@ public final class ConversationCore {
     // Another admin's successor is known only from the relay's list.
     parts.readiness.whenCaughtUp(
         () -> parts.findings.heads().kept(id, 0, shown -> describeSuccessor(shown, found)));
+  }
+
+  /**
+   * For an admin of one of two {@linkplain Summary#rivals rivals}: removes its members, so that the
+   * ward goes on only in the other.
+   */
+  public void retire(SendId send, SendWatcher watcher) {
+    ConversationState state = newestState();
+    if (Continuations.rivalsOf(state).isEmpty()) {
+      String why = "this ward goes on in no other conversation of yours, so it cannot be retired";
+      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+      return;
+    }
+    // Nobody can remove the records keeper, who must not be left without an admin.
+    Access access = state.view().access();
+    List<UserId> staying =
+        access.charter().keeper().map(it -> List.of(it.user(), state.user())).orElse(List.of());
+    changeMembers(
+        List.copyOf(access.members().minusAll(staying).keySet()), List.of(), send, watcher);
   }
 
   private void describeSuccessor(Optional<Kept> kept, Callback<NewConversation> result) {

@@ -27,6 +27,7 @@ record CheckRoutes(Session session, Updates updates, People people) {
     routes.get("evidence", this::evidence);
     routes.get("report", this::report);
     routes.post("continue", this::continueInSuccessor);
+    routes.post("retire", this::retire);
     routes.post("clear-alarm", this::clearAlarm);
   }
 
@@ -124,6 +125,11 @@ record CheckRoutes(Session session, Updates updates, People people) {
     session.requireOnline();
     conversation.continueInSuccessor(
         session.device().newSendId(), call.untilSaved(id -> call.answer(id.toString())));
+  }
+
+  private void retire(ConversationCore conversation, Call call) {
+    session.requireOnline();
+    conversation.retire(session.device().newSendId(), call.untilSaved(_ -> call.done()));
   }
 
   private void clearAlarm(ConversationCore conversation, Call call) {

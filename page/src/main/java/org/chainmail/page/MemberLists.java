@@ -42,6 +42,7 @@ final class MemberLists {
             summary.charter(),
             summary.duty(),
             summary.partner(),
+            summary.rivals(),
             summary.lastLeavers());
     Kept known = kept.get(summary.id());
     if (known != null && known.madeFrom.equals(madeFrom)) {

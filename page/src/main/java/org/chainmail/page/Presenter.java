@@ -271,6 +271,7 @@ final class Presenter {
         unsent,
         summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
         listed.cautions(),
+        summary.rivals().stream().map(it -> it.id().toString()).toList(),
         revision,
         summary.duty().map(people::of).orElse(null),
         summary.charter().held(),

@@ -105,6 +105,7 @@ final class Shown {
       List<Outgoing> outgoing,
       List<String> waitingFor,
       List<String> cautions,
+      List<String> rivals,
       long revision,
       @Nullable Role role,
       boolean held,

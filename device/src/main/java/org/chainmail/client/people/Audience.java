@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.Access;
@@ -30,7 +31,8 @@ public record Audience(
     Optional<Person> formerPartner,
     boolean roleEnded,
     boolean nobodyElse,
-    boolean leaderless) {
+    boolean leaderless,
+    List<Summary.Rival> rivals) {
   private static final int NAMED = 3;
 
   /** Those who might have to be named. */
@@ -49,7 +51,7 @@ public record Audience(
         Maps.filterKeys(
             conversation.members(), user -> user.equals(self) || !conversation.isOnlyKeeper(user));
     if (!members.containsKey(self)) {
-      return new Audience(List.of(), List.of(), Optional.empty(), false, false, false);
+      return new Audience(List.of(), List.of(), Optional.empty(), false, false, false, List.of());
     }
     List<Person> absent =
         people.stream()
@@ -77,12 +79,14 @@ public record Audience(
             && absent.stream()
                 .anyMatch(
                     it -> it.reach() == Person.Reach.NO_DEVICE && conversation.isAdmin(it.user()))
-            && conversation.partner().isEmpty());
+            && conversation.partner().isEmpty(),
+        conversation.rivals());
   }
 
   /** Whole sentences, and none if all is well. */
   public List<String> cautions() {
     List<String> sentences = new ArrayList<>();
+    rivals.stream().map(Audience::describe).forEach(sentences::add);
     if (nobodyElse) {
       sentences.add("Nobody else can receive messages here.");
     }
@@ -109,6 +113,15 @@ public record Audience(
       sentences.add("No admin has a device, so nobody can add or remove members until one enrols.");
     }
     return sentences;
+  }
+
+  private static String describe(Summary.Rival rival) {
+    String admins =
+        rival.admins().stream().limit(NAMED).map(UserId::name).collect(Collectors.joining(", "));
+    return "This ward was continued twice, and also goes on in %s (%s). What is written there does not show here, so read both until an admin retires one."
+        .formatted(
+            rival.id().toString().substring(0, 12),
+            admins.isEmpty() ? "no admin" : "run by " + admins);
   }
 
   private List<Person> absent(Person.Reach reach) {

@@ -1,7 +1,9 @@
 package org.chainmail.device.chain;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
@@ -11,6 +13,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.UserId;
 
 /** The successors that admins have founded by hand, among this device's conversations. */
 public final class Continuations {
@@ -61,6 +64,51 @@ public final class Continuations {
             .anyMatch(
                 rival ->
                     found.members().contains(new Control.Seat(rival.sender().subject(), true)));
+  }
+
+  /**
+   * The newest parts of the user's other conversations that continue the same one as this. The two
+   * branches of a fork can have different admins, and nothing shows which of them is right.
+   */
+  public static List<View> rivalsOf(ConversationState state) {
+    List<View> siblings = siblingsOf(state);
+    return siblings.isEmpty() || !isInUse(state.view(), state.user())
+        ? List.of()
+        : siblings.stream().filter(it -> isInUse(it, state.user())).toList();
+  }
+
+  /** The same, whether or not either is still in use. */
+  public static List<View> siblingsOf(ConversationState state) {
+    if (state.view().origin().predecessor().isEmpty()) {
+      return List.of();
+    }
+    DeviceStore store = state.store();
+    ConversationId first = Iterables.getFirst(state.parts().before(state.id()), state.id());
+    List<Citing> all = all(store);
+    return all.stream()
+        .filter(own -> own.successor.equals(first))
+        .flatMap(
+            own -> all.stream().filter(other -> other.old.equals(own.old) && !other.equals(own)))
+        .filter(other -> !isByStranger(other, state))
+        .map(other -> store.view(state.parts().line(other.successor).getLast()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Anyone can cite a predecessor. */
+  private static boolean isByStranger(Citing other, ConversationState state) {
+    View old = Objects.requireNonNullElse(state.store().view(other.old), state.view());
+    return state.store().entries(other.successor, 0, 0).stream()
+        .map(founding -> founding.entry().sender().subject())
+        .anyMatch(
+            founder -> !old.access().isMember(founder) && !state.view().access().isMember(founder));
+  }
+
+  private static boolean isInUse(View part, UserId user) {
+    return part.access().isMember(user)
+        && part.access().members().size() - (part.access().charter().keeper().isPresent() ? 1 : 0)
+            > 1
+        && !part.standing().isForked();
   }
 
   static void onFounded(ConversationId id, Control.Predecessor cited, DeviceStore store) {

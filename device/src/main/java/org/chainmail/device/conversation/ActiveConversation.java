@@ -8,6 +8,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.KnownSuccessor;
@@ -306,6 +307,9 @@ public final class ActiveConversation
     device.findings().onAdvanced(state, previousIndex);
     if (entries.stream().anyMatch(stored -> stored.entry().header().kind() == Kind.MEMBERS)) {
       safekeeping.onMembersChanged();
+    }
+    if (previousIndex < 0 || entries.stream().anyMatch(StoredEntry::changesRoster)) {
+      Continuations.siblingsOf(state).forEach(it -> all.get(it.id()).state.markChanged());
     }
     if (entries.getLast().changesRoster()) {
       inspect();

@@ -11,6 +11,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.WardParts;
@@ -65,7 +66,14 @@ public record Summaries(
         duty,
         wardParts.noticeFor(view),
         wardParts.successorOf(view.id()),
+        Continuations.rivalsOf(state).stream().map(Summaries::asRival).toList(),
         status(conversation, view));
+  }
+
+  private static Summary.Rival asRival(View rival) {
+    return new Summary.Rival(
+        rival.id(),
+        rival.access().members().keySet().stream().filter(rival.access()::isAdmin).toList());
   }
 
   /** A hold is placed and lifted in the newest part, for all of them. */

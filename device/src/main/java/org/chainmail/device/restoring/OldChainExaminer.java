@@ -136,8 +136,8 @@ final class OldChainExaminer {
           if (!heard || !hasAllItCanGet(old)) {
             return false;
           }
-          // In the next step, since a successor reads the old view from the store.
-          steps.task(() -> complete(id, losses.knownThrough(), unanswered, kept)).in(0);
+          // A successor reads the old view from the store.
+          steps.task(() -> complete(id, losses.knownThrough(), unanswered, kept)).inNextStep();
           return true;
         });
   }

@@ -11,6 +11,7 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
@@ -147,8 +148,57 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the successors that the nurse is in")
-  void adminsWhoseBranchesHaveDemotedEachOtherFoundOne() {
+  void membersAreWarnedOfRivalSuccessorsUntilAnAdminRetiresOne() {
+    List<ConversationId> both = continueOnBranchesThatHaveDemotedEachOther();
+    ConversationId hers = both.getFirst();
+    ConversationId his = both.getLast();
+    assertThat(summaryOn(nurse, hers).rivals())
+        .containsExactly(new Summary.Rival(his, List.of(doctor.user())));
+    assertThat(summaryOn(nurse, his).rivals())
+        .containsExactly(new Summary.Rival(hers, List.of(sister.user())));
+
+    doctor.run(it -> it.conversation(his).retire(it.newSendId(), SendWatcher.NONE));
+    settle();
+
+    assertThat(both)
+        .filteredOn(id -> summaryOn(nurse, id).members().containsKey(nurse.user()))
+        .as("the successors that the nurse is in")
+        .containsExactly(hers);
+    assertThat(summaryOn(nurse, hers).rivals()).isEmpty();
+    sister.run(it -> it.conversation(hers).retire(it.newSendId(), SendWatcher.NONE));
+    settle();
+    assertThat(summaryOn(nurse, hers).members()).as("the last one's members").hasSize(3);
+  }
+
+  @Test
+  void theWarningOutlastsARestore() {
+    List<ConversationId> both = continueOnBranchesThatHaveDemotedEachOther();
+    restore(relay.backUp());
+    both.forEach(id -> post(nurse, id, Content.of("we go on"), PATIENT));
+
+    List<ConversationId> next =
+        both.stream().map(id -> summaryOn(nurse, id).successor().orElseThrow()).toList();
+
+    assertThat(summaryOn(nurse, next.getFirst()).rivals())
+        .map(Summary.Rival::id)
+        .containsExactly(next.getLast());
+  }
+
+  @Test
+  void anOutsiderWhoCitesTheWardIsNoRival() {
+    foundCitingTheWard(sister);
+    ConversationId next =
+        nurse.recorder().heardOf().stream().filter(id -> !id.equals(ward)).findAny().orElseThrow();
+    SimulatedDevice outsider = enrol("porter");
+    settle();
+    foundCitingTheWard(outsider);
+
+    assertThat(nurse.recorder().heardOf()).hasSize(3);
+    assertThat(summaryOn(nurse, next).rivals()).isEmpty();
+  }
+
+  /** Gives the sister's successor, and then the doctor's. */
+  private List<ConversationId> continueOnBranchesThatHaveDemotedEachOther() {
     Control.Predecessor cited =
         new Control.Predecessor(
             ward,
@@ -164,10 +214,12 @@ class OneSuccessorTest extends DisasterWard {
         .forEach(admin -> admin.run(it -> it.found(byHand, it.newSendId(), noted())));
     settle();
 
-    assertThat(nurse.recorder().heardOf())
-        .filteredOn(id -> !id.equals(ward))
-        .as("the successors that the nurse is in")
-        .hasSize(1);
+    return Stream.of(sister, doctor)
+        .flatMap(
+            admin ->
+                List.copyOf(nurse.recorder().heardOf()).stream()
+                    .filter(id -> !id.equals(ward) && summaryOn(nurse, id).isAdmin(admin.user())))
+        .toList();
   }
 
   @ParameterizedTest

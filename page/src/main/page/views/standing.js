@@ -91,7 +91,10 @@ function forked(open, agreedAtMost) {
             >. The split may have begun earlier.
           </li>
           <li>Confirm all recent orders by phone or in person.</li>
-          <li>Give the evidence to IT security now.</li>
+          <li>
+            Give the evidence to IT security now. The cause is an attack, or servers that were
+            rolled back.
+          </li>
         </ol>
         <div class="buttons">
           ${saveEvidence(open, "evidence", "bin")} ${open.summary.alarm ? reported(open) : nothing}

@@ -50,6 +50,14 @@ On real processes, a new cluster with 40 messages was given one old backup. It c
 
 **Test.** `BackupAfterInitTest.aDiskOfTheOldShardGivesWayAndIsKept`, for either order of terms. It was not run before the fix, where only the finder's script failed.
 
-**Not covered.** One old disk, one new and one empty, all starting at once, are still ordered by term.
-The next independent check by a model gave two nodes their trial disks back as the third restarted. The third set the only good copy aside, in two runs of two, and readers were told of the missing entries.
-A majority decides, and nobody asks which lineage the witnesses know. That is not fixed, and has no test.
+## With no majority, or a majority of old disks
+
+**Cause.** One old disk, one new and one empty, all starting at once, were still ordered by term. And when an independent check by a model gave two nodes their trial disks back as the third restarted, the third set the only good copy aside.
+
+**Fix.** `Lineage.isDisputed`. With none serving, a majority decides only if the witnesses know of no other lineage. Otherwise every replica stays unconfirmed, the empty one too, until the operator removes one side's folders.
+
+**Not taken:** letting the witnesses' lineage win by itself. A witness's disk can be the trial's too, and waiting loses nothing.
+
+**Tests.** `BackupAfterInitTest.anOldDiskBesideANewOneAndAnEmptyOneWaitsForTheOperator` and `soDoTwoOldDisksBesideTheOneThatTheWitnessesKnow`, which failed before the fix.
+
+**Left.** Two old disks still win if no witness knows the new creation. The third's files then stay in `shard-N.other-T`.

@@ -163,6 +163,10 @@ record ClusterReport(
             : "";
     return outside
         + witness
+        + status.getShardsList().stream()
+            .filter(ShardStatus::getDisputed)
+            .map(ClusterReport::dispute)
+            .collect(joining())
         + room
         + status.getAwaitedList().stream()
             .map(
@@ -175,6 +179,18 @@ record ClusterReport(
                 """
                         .formatted(node))
             .collect(joining());
+  }
+
+  private static String dispute(ShardStatus shard) {
+    String terms =
+        shard.getReplicasList().stream()
+            .map(
+                replica ->
+                    "%s has %d entries, in term %d"
+                        .formatted(replica.getNode(), replica.getLastPosition(), replica.getTerm()))
+            .collect(joining("; "));
+    return "\nShard %1$d has disks from before and after a second 'cluster init' (%2$s). Near terms are of one creation, and say nothing of its age. Stop each node whose disk is the earlier, move shard-%1$d out of its data folder, and start it."
+        .formatted(shard.getId(), terms);
   }
 
   private String running(String server) {
@@ -310,6 +326,7 @@ record ClusterReport(
         .put("leader", shard.getLeader().isEmpty() ? null : shard.getLeader())
         .put("replicas", replicaNodes(shard))
         .put("unwitnessed", shard.getUnwitnessed())
+        .put("disputed", shard.getDisputed())
         .put("moving", shard.getMoving())
         .put("may_have_lost_data", shard.getMayHaveLostData())
         .put("awaits_resume", shard.getAwaitsResumption());

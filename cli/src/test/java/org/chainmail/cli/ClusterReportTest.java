@@ -68,6 +68,15 @@ class ClusterReportTest {
         .contains("Start any of them");
   }
 
+  @Test
+  void soIsOneWhoseDisksAreOfTwoCreations() {
+    var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true);
+    var shard = status.addShardsBuilder().setId(4).setDisputed(true);
+    shard.addReplicasBuilder().setNode("n0").setLastPosition(20).setTerm(3);
+    assertThat(new ClusterReport(status.build(), List.of()).toString())
+        .contains("second 'cluster init'", "n0 has 20 entries, in term 3", "move shard-4 out");
+  }
+
   private static String withGateways(int up, State replica) {
     var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true).setReady(up > 0);
     status.addShardsBuilder().setLeader("n0").addReplicasBuilder().setNode("n1").setState(replica);

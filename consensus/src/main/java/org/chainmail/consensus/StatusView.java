@@ -80,6 +80,9 @@ final class StatusView {
             .setLeader(reports.leaderName(shard).orElse(""))
             .setMayHaveLostData(reports.mayHaveLostData(shard))
             .setUnwitnessed(reports.isUnwitnessed(shard))
+            .setDisputed(
+                Groups.hosts(placement).stream()
+                    .anyMatch(node -> reports.of(node, shard).getDisputed()))
             .setMoving(Groups.isMoving(placement));
     for (String node : Groups.hosts(placement)) {
       status.addReplicas(reports.of(node, shard).getStatus().toBuilder().setNode(node));

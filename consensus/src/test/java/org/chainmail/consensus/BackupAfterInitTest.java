@@ -6,10 +6,13 @@ import static org.chainmail.consensus.TestCluster.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.Init;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +98,78 @@ class BackupAfterInitTest {
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs", "next"));
     assertThat(first.commands(0)).doesNotContain("stop dose");
     assertThat(first.data).isDirectoryContaining("glob:**/shard-0.other-*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskBesideANewOneAndAnEmptyOneWaitsForTheOperator(boolean diskHasTheLaterTerm)
+      throws IOException {
+    backUpAndBeginAgain(diskHasTheLaterTerm);
+    commit(5, "obs");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+    cluster.nodes.forEach(TestNode::crash);
+    first.restoreDisk(oldDisk);
+    cluster.nodes.get(1).wipe();
+
+    assertWaitsUntilTheOperatorRemoves(List.of(first));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoTwoOldDisksBesideTheOneThatTheWitnessesKnow(boolean diskHasTheLaterTerm)
+      throws IOException {
+    backUpAndBeginAgain(diskHasTheLaterTerm);
+    TestWitness witness = new TestWitness();
+    cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(TestNode::start);
+    commit(5, "obs");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+    cluster.nodes.forEach(TestNode::crash);
+    List<TestNode> old = cluster.nodes.subList(0, 2);
+    for (TestNode node : old) {
+      node.restoreDisk(oldDisk);
+    }
+
+    assertWaitsUntilTheOperatorRemoves(old);
+  }
+
+  @Test
+  void oneOldDiskGivesWayToTwoNewOnesThoughAllHaveRestarted() throws IOException {
+    backUpAndBeginAgain(true);
+    commit(5, "obs");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+    cluster.nodes.forEach(TestNode::crash);
+    first.restoreDisk(oldDisk);
+
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+  }
+
+  private void assertWaitsUntilTheOperatorRemoves(List<TestNode> old) throws IOException {
+    cluster.nodes.forEach(TestNode::start);
+    TestNode survivor = cluster.nodes.getLast();
+    await()
+        .until(() -> survivor.status().getShards(0).getDisputed() || survivor.status().getReady());
+    assertThat(survivor.status().getReady()).isFalse();
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(
+            () ->
+                cluster.nodes.stream()
+                    .allMatch(node -> node.state(0) == ReplicaStatus.State.UNCONFIRMED));
+
+    for (TestNode node : old) {
+      node.crash();
+      Disk.delete(shardOf(node));
+      node.start();
+    }
+
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+    assertThat(first.commands(0)).doesNotContain("stop dose");
   }
 
   private void backUpAndBeginAgain(boolean backupHasTheLaterTerm) throws IOException {

@@ -1,7 +1,11 @@
 package org.chainmail.consensus.replica;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.peer.ProbeReply;
+import org.chainmail.consensus.placement.Groups;
 
 /**
  * Tells a shard's log from that of one which was created again in its place. Each creation counts
@@ -27,6 +31,30 @@ final class Lineage {
     return tells(one)
         && tells(other)
         && Math.abs(one.getTerm() - other.getTerm()) >= MOST_ELECTIONS;
+  }
+
+  /**
+   * Whether starting replicas hold logs of two creations, and nothing says which is to stay. One
+   * that serves does, and so does a majority unless the witnesses know of another. Backups and
+   * closed shards have rules of their own, in {@link Closing}.
+   */
+  static boolean isDisputed(List<ProbeReply> all, int voters, Collection<Position> witnessed) {
+    List<Position> ends = all.stream().map(ProbeReply::getLast).toList();
+    List<Position> disks =
+        all.stream().filter(reply -> !reply.hasOwed()).map(ProbeReply::getLast).toList();
+    return all.stream().noneMatch(reply -> reply.getServing() || reply.getMayHaveLostData())
+        && areMixed(disks)
+        && disks.stream()
+            .filter(disk -> witnessed.stream().noneMatch(word -> differs(word, disk)))
+            .noneMatch(disk -> countAlike(disk, ends) >= Groups.majority(voters));
+  }
+
+  static boolean areMixed(List<Position> ends) {
+    return ends.stream().anyMatch(one -> ends.stream().anyMatch(other -> differs(one, other)));
+  }
+
+  private static long countAlike(Position one, List<Position> ends) {
+    return ends.stream().filter(end -> tells(one) && tells(end) && !differs(one, end)).count();
   }
 
   private static boolean tells(Position end) {

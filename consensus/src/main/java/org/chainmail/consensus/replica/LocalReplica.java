@@ -433,6 +433,7 @@ final class LocalReplica implements Replica {
         .setMayHaveLostData(mayHaveLostData())
         .setWaitsFor(readmission.awaitsWitnesses() ? context.services().outside().awaited() : "")
         .setUnwitnessed(context.isUnwitnessed())
+        .setDisputed(readmission.isDisputed())
         .setCopyMib(copyMib)
         .addAllShunned(context.shunned())
         .setArrival(parts == null ? Arrival.getDefaultInstance() : parts.duties.arrival())

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
@@ -68,6 +69,7 @@ final class Readmission {
   private volatile boolean serving;
   private volatile boolean awaitsWitnesses;
   private volatile boolean behindRecord;
+  private volatile boolean disputed;
   private long unrefutedAtNanos = System.nanoTime();
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
@@ -99,6 +101,11 @@ final class Readmission {
 
   boolean awaitsWitnesses() {
     return awaitsWitnesses && !serving;
+  }
+
+  /** See {@link Lineage#isDisputed}. */
+  boolean isDisputed() {
+    return disputed && !serving;
   }
 
   boolean mayVoteFor(Position candidate) {
@@ -291,6 +298,10 @@ final class Readmission {
       closeIfResumedFromSnapshots(round, found, replies, afterRound);
     }
     if (found == null || serving) {
+      disputed = false;
+      return;
+    }
+    if (awaitsChoiceOfLineage(round, own, replies)) {
       return;
     }
     // Only the witnesses know how much of this log the shard had committed before it closed.
@@ -341,6 +352,24 @@ final class Readmission {
     boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
+  }
+
+  /** Terms of two lineages cannot be compared, so no floor may be taken from them meanwhile. */
+  private boolean awaitsChoiceOfLineage(
+      Round round, ProbeReply own, Map<String, ProbeReply> replies) {
+    if (context.mayHaveRivals()) {
+      disputed = false;
+      return false;
+    }
+    List<ProbeReply> all = Stream.concat(Stream.of(own), replies.values().stream()).toList();
+    awaitsWitnesses =
+        round.committed.isEmpty()
+            && all.stream().noneMatch(ProbeReply::getServing)
+            && Lineage.areMixed(all.stream().map(ProbeReply::getLast).toList());
+    disputed =
+        Lineage.isDisputed(
+            all, round.placement.getVotersCount(), round.committed.orElse(Map.of()).values());
+    return awaitsWitnesses || disputed;
   }
 
   /** A replica of an earlier release may already serve in term 0. */

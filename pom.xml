@@ -30,6 +30,7 @@
     <module>cluster</module>
     <module>lab</module>
     <module>cli</module>
+    <module>suite</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
@@ -244,6 +245,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -299,14 +305,10 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+            <argLine>@../suite/jvm.options</argLine>
             <forkCount>${test.forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
-            <!-- A test that hangs is interrupted. One that ignores that loses its JVM. -->
-            <properties>
-              <configurationParameters>junit.jupiter.execution.timeout.default=15m</configurationParameters>
-            </properties>
             <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
             <environmentVariables>
               <CHAINMAIL_ACCOUNT_KEY>${project.build.directory}/account-key</CHAINMAIL_ACCOUNT_KEY>
@@ -411,6 +413,34 @@
         <maven.source.skip>true</maven.source.skip>
         <archive.skip>true</archive.skip>
       </properties>
+    </profile>
+    <profile>
+      <!-- Builds what the module "suite" runs. Apart, so that the launcher can build meanwhile. -->
+      <id>tested</id>
+      <properties>
+        <skipTests>true</skipTests>
+        <maven.javadoc.skip>true</maven.javadoc.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/tested</directory>
+        <plugins>
+          <plugin>
+            <groupId>org.apache.maven.plugins</groupId>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>test</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/class-path</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <id>checks</id>

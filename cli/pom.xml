@@ -129,6 +129,7 @@
             </goals>
             <configuration>
               <formats>dir</formats>
+              <finalName>chainmail</finalName>
               <outputDirectory>${project.build.directory}/unpacked</outputDirectory>
             </configuration>
           </execution>
@@ -168,7 +169,7 @@
                 <include>**/*IT.java</include>
               </includes>
               <systemPropertyVariables>
-                <release>${project.build.directory}/unpacked/chainmail-${project.version}/chainmail-${project.version}</release>
+                <release>${project.build.directory}/unpacked/chainmail/chainmail</release>
               </systemPropertyVariables>
             </configuration>
           </execution>

@@ -8,13 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The launcher script in a small checkout, with stand-ins for Maven and Java that record calls. */
 class LauncherTest {
@@ -129,31 +129,45 @@ class LauncherTest {
   }
 
   @Test
-  void testsInstallTheirToolsAndEndWithTheSumOfThisRunAlone() throws IOException {
+  void testsInstallTheirToolsAndRunTheSuite() throws IOException {
+    layOutMachineThatCanInstall();
+
+    assertThat(runOnBareMachine("test").succeeds().out()).endsWith("<org.chainmail.suite.Suite>");
+    assertThat(runOnBareMachine("test", "--quick").succeeds().out()).endsWith("Suite><--quick>");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bin/mvn, -Ptested",
+    "bin/mvn, test-compile",
+    "bin/mvn, javadoc",
+    "bin/shellcheck, chainmail",
+    "bin/mypy, examples",
+    "my checkout/conformance/run, ''",
+    "jdk/bin/java, Suite"
+  })
+  void testsFailIfAnyOneOfTheirStepsDoes(String program, String argument) throws IOException {
+    layOutMachineThatCanInstall();
+    script(
+        folder.resolve(program),
+        "#!/bin/sh\ncase \"$*\" in *%s*) exit 1 ;; esac\n".formatted(argument));
+
+    runOnBareMachine("test").exitsWith(Exit.ERROR);
+  }
+
+  private void layOutMachineThatCanInstall() throws IOException {
     layOutBareMachine(
         """
-        case "$*" in install*shellcheck*mypy*)
-          for tool in shellcheck mypy; do : >"$PATH/$tool"; chmod +x "$PATH/$tool"; done
+        case "$*" in install*shellcheck* | install*mypy*)
+          for tool in shellcheck mypy; do : >>"$PATH/$tool"; chmod +x "$PATH/$tool"; done
         esac
         """);
     script(checkout.resolve("conformance/run"), "#!/bin/sh\n");
-    String reports = "/target/checked/surefire-reports/TEST-a.xml";
-    String report = "<testsuite tests=\"3\" errors=\"0\" skipped=\"0\" failures=\"1\">";
-    write(checkout.resolve("earlier" + reports), report);
-    for (String module : List.of("one", "two")) {
-      Path file = checkout.resolve(module + reports);
-      write(file, report);
-      Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(Duration.ofHours(1))));
-    }
-    write(source(), "broken");
-
-    assertThat(runOnBareMachine("test").exitsWith(Exit.ERROR).out().strip())
-        .endsWith("Tests run: 6, Failures: 2, Errors: 0, Skipped: 0");
   }
 
   /** Has Maven and a shell's own tools. Its sudo and apt-get are stand-ins. */
   private void layOutBareMachine(String aptGet) throws IOException {
-    for (String tool : "env bash readlink find grep awk getconf mktemp rm chmod".split(" ", -1)) {
+    for (String tool : "env bash readlink find grep mkdir cp chmod".split(" ", -1)) {
       script(
           folder.resolve("bin").resolve(tool),
           "#!/bin/sh\nexec $(command -pv %s) \"$@\"\n".formatted(tool));

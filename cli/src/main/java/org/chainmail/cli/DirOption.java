@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.chainmail.cluster.Launch;
@@ -18,11 +17,7 @@ final class DirOption {
   /** Whatever is started from it outlives the command. */
   LocalCluster open() throws IOException {
     LocalCluster cluster = LocalCluster.open(path);
-    String options = System.getenv().getOrDefault("CHAINMAIL_SERVER_OPTS", "");
-    cluster.launchWith(
-        Launch.DEFAULT
-            .detach()
-            .withJvmOptions(Splitter.on(' ').omitEmptyStrings().splitToList(options)));
+    cluster.launchWith(Launch.fromEnvironment().detach());
     return cluster;
   }
 }

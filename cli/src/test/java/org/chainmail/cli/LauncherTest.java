@@ -140,7 +140,7 @@ class LauncherTest {
   @CsvSource({
     "bin/mvn, -Ptested",
     "bin/mvn, test-compile",
-    "bin/mvn, javadoc",
+    "bin/mvn, --also-make",
     "bin/shellcheck, chainmail",
     "bin/mypy, examples",
     "my checkout/conformance/run, ''",

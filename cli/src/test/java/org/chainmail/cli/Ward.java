@@ -104,7 +104,12 @@ final class Ward implements AutoCloseable {
     command.environment().putAll(variables);
     command.environment().put("LC_ALL", "C");
     command.environment().put("HOME", folder.toString());
-    command.environment().put("CHAINMAIL_SERVER_OPTS", "-Xmx768m");
+    command
+        .environment()
+        .put(
+            "CHAINMAIL_SERVER_OPTS",
+            System.getenv().getOrDefault("CHAINMAIL_SERVER_OPTS", "") + " -Xmx768m");
+    command.environment().putIfAbsent("CHAINMAIL_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     Typed typed = new Typed(command.directory(folder.toFile()), folder);
     started.add(typed);
     return typed;

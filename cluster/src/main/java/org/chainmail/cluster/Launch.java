@@ -1,5 +1,6 @@
 package org.chainmail.cluster;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.nio.file.Path;
@@ -22,6 +23,12 @@ public record Launch(
     boolean detached) {
   public static final Launch DEFAULT =
       new Launch(List.of(), List.of(), Map.of(), Optional.empty(), false);
+
+  /** With the Java options that the user has chosen for servers. */
+  public static Launch fromEnvironment() {
+    String options = System.getenv().getOrDefault("CHAINMAIL_SERVER_OPTS", "");
+    return DEFAULT.withJvmOptions(Splitter.on(' ').omitEmptyStrings().splitToList(options));
+  }
 
   /** Adds to the options given so far. */
   public Launch withJvmOptions(List<String> more) {

@@ -56,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final Supplier<Identity> operator = Suppliers.memoize(this::loadOperator);
   private Layout layout;
-  private Launch launch = Launch.DEFAULT;
+  private Launch launch = Launch.fromEnvironment();
   private @Nullable ClusterAdmin admin;
 
   private LocalCluster(Path dir, Layout layout) throws IOException {

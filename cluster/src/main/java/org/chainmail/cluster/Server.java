@@ -44,7 +44,7 @@ public final class Server {
   private final Layout.Place place;
   private final Path folder;
   private final TrackedProcess process;
-  private volatile Launch launch = Launch.DEFAULT;
+  private volatile Launch launch = Launch.fromEnvironment();
 
   Server(Path clusterDir, Layout.Place place) {
     this.place = place;

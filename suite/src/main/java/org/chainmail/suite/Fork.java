@@ -20,6 +20,9 @@ final class Fork {
   /** Where the profile "tested" builds each module. */
   static final String BUILD = "target/tested";
 
+  /** The suite starts a thousand servers, and these options save two fifths of what each costs. */
+  private static final String SHORT_LIVED = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=8";
+
   private static final Duration CLASS_LIMIT = Duration.ofMinutes(45);
   private static final Duration START_OR_END_LIMIT = Duration.ofMinutes(1);
 
@@ -61,6 +64,7 @@ final class Fork {
             "org.chainmail.suite.Worker",
             Integer.toString(port));
     java.environment().put("CHAINMAIL_ACCOUNT_KEY", build.resolve("account-key").toString());
+    java.environment().put("CHAINMAIL_SERVER_OPTS", SHORT_LIVED);
     return java.directory(module.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))

@@ -10,8 +10,10 @@ import java.io.ObjectOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.reflect.Modifier;
 import java.net.InetAddress;
 import java.net.Socket;
+import org.junit.platform.engine.discovery.ClassSelector;
 import org.junit.platform.launcher.Launcher;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
@@ -45,8 +47,11 @@ final class Worker {
   private static Outcome run(Launcher junit, String name) {
     var listener = new SummaryGeneratingListener();
     try {
-      junit.execute(
-          LauncherDiscoveryRequestBuilder.request().selectors(selectClass(name)).build(), listener);
+      ClassSelector tests = selectClass(name);
+      if (Modifier.isAbstract(tests.getJavaClass().getModifiers())) {
+        return Outcome.NONE;
+      }
+      junit.execute(LauncherDiscoveryRequestBuilder.request().selectors(tests).build(), listener);
     } catch (RuntimeException | Error notRun) {
       return Outcome.failure(report(name, notRun));
     }

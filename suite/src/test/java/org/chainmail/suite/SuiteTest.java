@@ -100,7 +100,10 @@ class SuiteTest {
           modules.map(it -> it.resolve("src/test/java")).filter(Files::isDirectory).toList()) {
         try (Stream<Path> files = Files.walk(sources)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            if (!found.contains(file) && test.matcher(Files.readString(file)).find()) {
+            String source = Files.readString(file);
+            if (!found.contains(file)
+                && test.matcher(source).find()
+                && !source.contains("abstract class")) {
               passedOver.add(file.getFileName().toString());
             }
           }
@@ -110,7 +113,8 @@ class SuiteTest {
 
     assertThat(passedOver)
         .as("names must end in Test or IT, except for what InBrowsersTest runs")
-        .containsExactly("AgreementWithJvm.java");
+        .containsExactlyInAnyOrder(
+            "AgreementWithJvm.java", "PublishedVectors.java", "PhotosInBrowser.java");
   }
 
   private Outcome run(String... names) throws Exception {

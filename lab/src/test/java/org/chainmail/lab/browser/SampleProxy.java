@@ -25,6 +25,7 @@ final class SampleProxy implements AutoCloseable {
       "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out fullchain.pem";
 
   private final int port = Integer.getInteger("chainmail.proxy", Ports.free());
+  private final int nameServerPort = Ports.free();
   private final Process nginx;
 
   SampleProxy(LocalCluster cluster, Path folder) throws IOException, InterruptedException {
@@ -57,6 +58,7 @@ final class SampleProxy implements AutoCloseable {
             .replace("worker_processes auto", "worker_processes 1")
             .replace("/run/nginx.pid", "pid")
             .replace("\nhttp {", "\nhttp { access_log off;" + scratch)
+            .replace("resolver 127.0.0.53", "resolver 127.0.0.1:" + nameServerPort)
             .replace("listen 443", "listen 127.0.0.1:" + port)
             .replace("/etc/chainmail", folder.toString())
             .replace("/var/www/chainmail", folder.resolve("site").toString());
@@ -79,6 +81,11 @@ final class SampleProxy implements AutoCloseable {
   private static String leadTo(HostAndPort server, String name, String config) {
     return config.replaceAll(
         name + "\\.example\\.org([:/])\\d+", server.getHost() + "$1" + server.getPort());
+  }
+
+  /** On this machine. A test that gives a server a name must answer there. */
+  int nameServerPort() {
+    return nameServerPort;
   }
 
   URI address() {

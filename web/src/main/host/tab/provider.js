@@ -1,6 +1,8 @@
 // Signing in and out with the hospital's provider, which takes the tab away and brings it back.
 
 import { post } from "page/api.js";
+import { html, nothing } from "page/lit.js";
+import { entrance } from "./entrance-screen.js";
 
 /** In sessionStorage, while the tab is away. */
 const ATTEMPT = "signing-in";
@@ -8,6 +10,9 @@ const ATTEMPT = "signing-in";
 const NEXT = "next-at-provider";
 /** In a shared PC's localStorage: the session that the provider still has, sealed by the authority. */
 const SESSION = "provider-session";
+/** The state with which the provider sends the tab back once it has ended that session. */
+const SIGNED_OUT = "signed-out";
+const SIGN_OUT_TRIES = 3;
 
 /** @typedef {"join" | "shared-pc" | "spare-key" | "revoking"} Purpose */
 
@@ -18,12 +23,14 @@ let attempt = answer.has("state") ? JSON.parse(sessionStorage.getItem(ATTEMPT) ?
 sessionStorage.removeItem(ATTEMPT);
 let next = /** @type {Purpose | "sign-out" | null} */ (sessionStorage.getItem(NEXT));
 sessionStorage.removeItem(NEXT);
+let leaving = false;
+if (answer.get("state") === SIGNED_OUT && isSignOutInDoubt()) localStorage.removeItem(SESSION);
 if (answer.has("state")) history.replaceState(null, "", redirect);
 
 /** @param {Purpose} purpose */
 export async function signIn(purpose) {
   // Otherwise the provider would offer this user the name of a colleague who only locked the PC.
-  if (await leaveToSignOut()) return sessionStorage.setItem(NEXT, purpose);
+  if (await tryToSignOut()) return sessionStorage.setItem(NEXT, purpose);
   const { address, verifier } = await post("start-sign-in", { redirect });
   sessionStorage.setItem(ATTEMPT, JSON.stringify({ purpose, verifier }));
   location.assign(address);
@@ -42,20 +49,55 @@ export async function finishSigningIn() {
     code: answer.get("code"),
     state: answer.get("state"),
   });
+  localStorage.removeItem(SESSION);
   if (purpose === "shared-pc" && session)
     localStorage.setItem(SESSION, JSON.stringify({ sealed: session }));
   return { user, invitation };
 }
 
-/** Whether there was a session to end. */
-async function leaveToSignOut() {
-  const kept = localStorage.getItem(SESSION);
-  if (!kept) return false;
-  const { address } = await post("start-sign-out", { redirect, session: JSON.parse(kept).sealed });
-  localStorage.removeItem(SESSION);
-  location.assign(address);
-  return true;
+/** @returns {{ sealed: string, tries?: number } | null} */
+function keptSession() {
+  return JSON.parse(localStorage.getItem(SESSION) ?? "null");
 }
+
+function isSignOutInDoubt() {
+  return Boolean(keptSession()?.tries);
+}
+
+/** Whether the tab leaves. A session that cannot be ended must not keep the next person out. */
+async function tryToSignOut() {
+  const kept = keptSession();
+  if (!kept || (kept.tries ?? 0) >= SIGN_OUT_TRIES) return false;
+  return leaveToSignOut().then(
+    () => true,
+    () => false,
+  );
+}
+
+/** The authority or the provider may no longer know the session. Without it, the provider asks. */
+async function leaveToSignOut() {
+  const { sealed = "", tries = 0 } = keptSession() ?? {};
+  localStorage.setItem(SESSION, JSON.stringify({ sealed, tries: tries + 1 }));
+  const ask = (session = "") => post("start-sign-out", { redirect, session });
+  const { address } = await (tries + 1 < SIGN_OUT_TRIES ? ask(sealed).catch(() => ask()) : ask());
+  const target = new URL(address);
+  target.searchParams.set("state", SIGNED_OUT);
+  leaving = true;
+  // Going back from a provider that is down would show the page as it is now.
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+  location.assign(target);
+}
+
+export const signOutWarning = () =>
+  isSignOutInDoubt() && !entrance.busy && !leaving
+    ? html`<p class="panel caution" role="status">
+          <span>
+            <b>The last person's hospital account may still be open in this browser.</b> The sign-in
+            service has not confirmed their sign-out.
+          </span>
+        </p>
+        <button class="button" @click=${() => entrance.work(leaveToSignOut)}>Close that account</button>`
+    : nothing;
 
 /** The tab goes to the provider once it has cleared its storage and started afresh. */
 export const oweSignOut = () =>
@@ -65,5 +107,5 @@ export const oweSignOut = () =>
 export async function resumeAtProvider() {
   const step = next;
   next = null;
-  if (step) await (step === "sign-out" ? leaveToSignOut() : signIn(step)).catch(reportError);
+  if (step) await (step === "sign-out" ? tryToSignOut() : signIn(step)).catch(reportError);
 }

@@ -9,7 +9,7 @@ import { entrance } from "./entrance-screen.js";
 import { hospital } from "./hospital.js";
 import { lockedStays } from "./locked-stays.js";
 import { passkeys } from "./passkeys.js";
-import { finishSigningIn, signIn } from "./provider.js";
+import { finishSigningIn, signIn, signOutWarning } from "./provider.js";
 
 /** In localStorage. */
 const SHARED = "shared";
@@ -120,6 +120,7 @@ function firstStep() {
   return html`
     <h1>${locked ? "Chainmail is locked" : "Sign in to Chainmail"}</h1>
     <p>This is a shared computer. It keeps nothing readable once you lock it or sign out.</p>
+    ${signOutWarning()}
     ${unsent > 0 ? unsentWarning(unsent) : nothing}
     ${locked || keyAlone ? withSpareKey(locked ? "Unlock" : "Sign in") : nothing}
     ${locked && keyAlone ? html`<p class="hint">Someone else signs in the same way.</p>` : nothing}

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.authority.provider.ProviderAccount;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
@@ -24,7 +25,6 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.authority.Account;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Redeem;
@@ -251,7 +251,7 @@ final class Certifier {
   }
 
   /** For someone whom the provider has vouched for. Only their first sign-in is recorded. */
-  Invitation inviteSignedIn(String login, Hash account, List<HostAndPort> addresses)
+  Invitation inviteSignedIn(String login, ProviderAccount account, List<HostAndPort> addresses)
       throws IOException {
     synchronized (ledger) {
       Staff.Member member =
@@ -268,19 +268,7 @@ final class Certifier {
       if (member.isService()) {
         throw new AuthorityRefusal("'" + login + "' is a service, and nobody signs in as one");
       }
-      ByteString digest = Protos.bytes(account);
-      Optional<ByteString> known = invitations.accountOf(login);
-      if (known.isEmpty()) {
-        ledger.commit(
-            List.of(
-                DirectoryChange.newBuilder()
-                    .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
-      } else if (!known.get().equals(digest)) {
-        throw new AuthorityRefusal(
-            "'"
-                + login
-                + "' has signed in before with another account. An operator must confirm that you are the same person");
-      }
+      new AccountTies(ledger).require(login, account);
       Invitation invitation =
           invitations.issue(
               member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());

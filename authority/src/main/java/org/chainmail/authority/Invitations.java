@@ -6,7 +6,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +23,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Account;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Invite;
 import org.chainmail.wire.identity.Issuer;
@@ -41,7 +41,7 @@ final class Invitations {
   private final HashFunction mac;
   private final Map<Hash, Hash> certificateByInvitation = new HashMap<>();
   private final Map<Hash, Invite> issued = new HashMap<>();
-  private final Map<String, ByteString> accounts = new HashMap<>();
+  private final Map<String, Account> accounts = new HashMap<>();
   private final Map<String, Long> cancelledBeforeOffset = new HashMap<>();
   private final Multimap<String, Invite> unused = ArrayListMultimap.create(16, 1);
 
@@ -108,8 +108,12 @@ final class Invitations {
   }
 
   /** The provider's account with which a user has signed in before. */
-  Optional<ByteString> accountOf(String user) {
+  Optional<Account> accountOf(String user) {
     return Optional.ofNullable(accounts.get(user));
+  }
+
+  List<Account> accounts() {
+    return List.copyOf(accounts.values());
   }
 
   void checkGenuine(Invitation invitation) throws AuthorityRefusal {
@@ -164,7 +168,7 @@ final class Invitations {
         accounts.remove(user);
       }
     }
-    change.getAccountsList().forEach(it -> accounts.put(it.getUser(), it.getDigest()));
+    change.getAccountsList().forEach(it -> accounts.put(it.getUser(), it));
     for (Invite invited : change.getInvitedList()) {
       issued.put(Protos.hash(invited.getId()), invited);
       unused.put(invited.getUser(), invited);

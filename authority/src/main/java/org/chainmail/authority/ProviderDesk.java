@@ -20,13 +20,10 @@ import javax.net.ssl.SSLContext;
 import org.chainmail.authority.provider.Provider;
 import org.chainmail.authority.provider.SessionSeal;
 import org.chainmail.authority.web.WebTrust;
-import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.Urls;
-import org.chainmail.wire.authority.Account;
-import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.ProviderSignIn;
 import org.chainmail.wire.authority.ProviderSignOut;
 import org.chainmail.wire.authority.Vouched;
@@ -56,6 +53,9 @@ final class ProviderDesk {
     this.advertised = advertised;
     this.mac = Hashing.hmacSha256(authority.issuer().secretFor("sign-in"));
     this.sessions = new SessionSeal(authority.issuer().secretFor("sign-out"));
+    config
+        .provider()
+        .ifPresent(it -> new AccountTies(authority.ledger()).warnings(it).forEach(LOG::warn));
   }
 
   /** The address at which the user signs in. */
@@ -88,14 +88,13 @@ final class ProviderDesk {
                 asked.getCode(),
                 Instant.ofEpochMilli(started));
     String login = Ascii.toLowerCase(vouched.login());
-    tieToAccountInPlaceOfSubject(login, vouched);
     Invitation invitation =
         authority.certifier().inviteSignedIn(login, vouched.account(), advertised.get());
     LOG.info("The provider vouched for {}", invitation.user());
     return Vouched.newBuilder()
         .setUser(login)
         .setInvitation(invitation.toText())
-        .setSession(vouched.idToken().map(sessions::seal).orElse(""))
+        .setSession(vouched.sessionHint().map(sessions::seal).orElse(""))
         .build();
   }
 
@@ -104,25 +103,8 @@ final class ProviderDesk {
     return provider()
         .signOut(
             asked.getRedirect().isEmpty() ? null : redirect(asked.getRedirect()),
-            sessions.open(asked.getSession()))
+            asked.getSession().isEmpty() ? "" : sessions.open(asked.getSession()))
         .toString();
-  }
-
-  /** Release 0.2.0 tied every login to the token's subject. */
-  private void tieToAccountInPlaceOfSubject(String login, Provider.Vouched vouched)
-      throws IOException {
-    Ledger ledger = authority.ledger();
-    synchronized (ledger) {
-      if (!vouched.account().equals(vouched.subject())
-          && ledger
-              .invitations
-              .accountOf(login)
-              .equals(Optional.of(Protos.bytes(vouched.subject())))) {
-        Account.Builder account =
-            Account.newBuilder().setUser(login).setDigest(Protos.bytes(vouched.account()));
-        ledger.commit(List.of(DirectoryChange.newBuilder().addAccounts(account)));
-      }
-    }
   }
 
   /** Ties the provider's answer to the device that asked, and dates it, with nothing stored. */

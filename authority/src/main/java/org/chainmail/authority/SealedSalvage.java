@@ -5,7 +5,6 @@ import java.util.List;
 import org.chainmail.authority.Seals.Matter;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Listing;
-import org.chainmail.wire.authority.Account;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.directory.Staff;
 
@@ -49,7 +48,7 @@ record SealedSalvage(Ledger ledger) {
             .invitations
             .accountOf(user)
             .filter(_ -> !settles(lost, Matter.ACCOUNT, user))
-            .ifPresent(it -> change.addAccounts(Account.newBuilder().setUser(user).setDigest(it)));
+            .ifPresent(change::addAccounts);
       }
     }
     return change;

@@ -10,13 +10,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.chainmail.authority.provider.ProviderAccount;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -51,7 +54,7 @@ final class Hospital implements AutoCloseable {
 
   private final EventLoopGroup devices = Transport.newGroup("devices", 1);
   private final List<DirectoryMirror> mirrors = new ArrayList<>();
-  private final BrowserConfig browsers;
+  private BrowserConfig browsers;
   private AuthorityServer server;
   private AuthorityClient operator;
 
@@ -73,17 +76,27 @@ final class Hospital implements AutoCloseable {
   }
 
   Hospital(Path root, String settings) throws IOException {
-    browsers =
-        BrowserConfig.of(
-            AuthorityConfig.settings(
-                Files.writeString(
-                    Files.createDirectories(root).resolve("authority.toml"), settings)));
     this.root = root;
+    configure(settings);
     try (Authority created = Authority.create(folder())) {
       operatorIdentity = created.newIdentity(Role.OPERATOR, "olga");
     }
     start(folder(), Ports.free());
     address = server.address();
+  }
+
+  /** From the next start. */
+  void configure(String settings) throws IOException {
+    Path file = Files.createDirectories(root).resolve("authority.toml");
+    browsers = BrowserConfig.of(AuthorityConfig.settings(Files.writeString(file, settings)));
+  }
+
+  BrowserConfig browsers() {
+    return browsers;
+  }
+
+  static ProviderAccount account(Hash digest) {
+    return new ProviderAccount("https://login.example", digest, Set.of(digest), List.of());
   }
 
   Path folder() {

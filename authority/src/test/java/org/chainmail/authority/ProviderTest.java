@@ -16,6 +16,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -53,7 +54,20 @@ class ProviderTest {
   void start(@TempDir Path root) throws Exception {
     key = new RSAKeyGenerator(2048).generate();
     provider = HttpServer.create(Transport.address("127.0.0.1", 0), 0);
-    issuer = "http://127.0.0.1:" + provider.getAddress().getPort() + "/tenant/v2.0";
+    serveAt("/tenant/v2.0");
+    provider.start();
+    hospital = new Hospital(root, settings(""));
+    hospital.invite(ADA);
+    claims.put("auth_time", Instant.now().plusSeconds(600).getEpochSecond());
+  }
+
+  private String settings(String more) {
+    return "[provider]\nissuer = '%s'\nclient_id = 'c'\nlogin_claim = 'email'\n%s"
+        .formatted(issuer, more);
+  }
+
+  private void serveAt(String path) {
+    issuer = "http://127.0.0.1:" + provider.getAddress().getPort() + path;
     serve(
         "/.well-known/openid-configuration",
         () ->
@@ -68,14 +82,6 @@ class ProviderTest {
     serve("/keys", new JWKSet(key)::toJSONObject);
     serve("/token", () -> Map.of("token_type", "Bearer", "access_token", "a", "id_token", token));
     serve("/userinfo", () -> userInfo);
-    provider.start();
-    hospital =
-        new Hospital(
-            root,
-            "provider = { issuer = '%s', client_id = 'c', login_claim = 'email' }"
-                .formatted(issuer));
-    hospital.invite(ADA);
-    claims.put("auth_time", Instant.now().plusSeconds(600).getEpochSecond());
   }
 
   @AfterEach
@@ -145,6 +151,65 @@ class ProviderTest {
         .hasMessageContaining("not the 'page'");
   }
 
+  @Test
+  void someoneInManyGroupsSignsOutAtAnAddressThatAnyServerTakes() throws Exception {
+    claims.putAll(Map.of("email_verified", true, "groups", "g".repeat(10_000)));
+
+    String address = signOut(BACK, signIn().getSession());
+
+    assertThat(new QueryStringDecoder(address).parameters())
+        .isEqualTo(Map.of("client_id", List.of("c"), "post_logout_redirect_uri", List.of(BACK)));
+  }
+
+  @Test
+  void aProviderThatMovesIsNoticedAndOneSettingKeepsEveryTie() throws Exception {
+    String old = signInAndMove();
+    restartWith("");
+    assertThat(warnings()).singleElement().asString().contains(old, "moved_from");
+    assertThatThrownBy(this::signIn).hasMessageContaining("another account");
+
+    restartWith("moved_from = ['%s']".formatted(old));
+    assertThat(warnings()).isEmpty();
+    claims.put("sub", "a namesake");
+    assertThatThrownBy(this::signIn).hasMessageContaining("another account");
+    claims.put("sub", "one");
+    signIn();
+
+    restartWith("");
+    assertThat(signIn().getUser()).isEqualTo(ADA);
+  }
+
+  @Test
+  void aProviderThatReplacesAnotherTiesEachLoginAnewButOnce() throws Exception {
+    restartWith("replaces = ['%s']".formatted(signInAndMove()));
+
+    claims.put("sub", "her new account");
+    signIn();
+
+    claims.put("sub", "a namesake");
+    assertThatThrownBy(this::signIn).hasMessageContaining("another account");
+    assertThatThrownBy(() -> restartWith("replaces = ['%s']".formatted(issuer)))
+        .hasMessageContaining("must not list the issuer");
+  }
+
+  private String signInAndMove() throws Exception {
+    claims.put("email_verified", true);
+    signIn();
+    String old = issuer;
+    serveAt("/moved");
+    return old;
+  }
+
+  private void restartWith(String more) throws IOException {
+    hospital.configure(settings(more));
+    hospital.restart();
+  }
+
+  private List<String> warnings() {
+    return new AccountTies(hospital.authority.ledger())
+        .warnings(hospital.browsers().provider().orElseThrow());
+  }
+
   private String signOut(String redirect, String session) throws IOException {
     ProviderSignOut.Builder asked =
         ProviderSignOut.newBuilder().setRedirect(redirect).setSession(session);
@@ -182,7 +247,7 @@ class ProviderTest {
 
   private void serve(String path, Supplier<Map<String, Object>> json) {
     provider.createContext(
-        "/tenant/v2.0" + path,
+        URI.create(issuer).getPath() + path,
         exchange -> {
           try (exchange) {
             exchange.getResponseHeaders().add("Content-Type", "application/json");

@@ -469,7 +469,10 @@ class SalvageTest {
   }
 
   private void signIn(String user, Hash account) throws IOException {
-    hospital.authority.certifier().inviteSignedIn(user, account, List.of(hospital.address));
+    hospital
+        .authority
+        .certifier()
+        .inviteSignedIn(user, Hospital.account(account), List.of(hospital.address));
   }
 
   private List<DirectoryChange> restoreButKeepACopy() throws IOException {

@@ -172,7 +172,8 @@ class SharedPcTest {
     return hospital
         .authority
         .certifier()
-        .inviteSignedIn("alice", Hash.ZERO, List.of(HostAndPort.fromParts("localhost", 1)))
+        .inviteSignedIn(
+            "alice", Hospital.account(Hash.ZERO), List.of(HostAndPort.fromParts("localhost", 1)))
         .toText();
   }
 

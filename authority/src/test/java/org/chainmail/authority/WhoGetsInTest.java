@@ -211,6 +211,6 @@ class WhoGetsInTest {
     return hospital
         .authority
         .certifier()
-        .inviteSignedIn(ADA.name(), account, List.of(hospital.address));
+        .inviteSignedIn(ADA.name(), Hospital.account(account), List.of(hospital.address));
   }
 }

@@ -203,7 +203,12 @@ class SignInIT {
     Provider provider =
         new Provider(
             new ProviderConfig(
-                URI.create(keycloak.issuer()), "confidential", Optional.of(secret), "email"),
+                URI.create(keycloak.issuer()),
+                "confidential",
+                Optional.of(secret),
+                "email",
+                List.of(),
+                List.of()),
             SSLContext.getDefault());
     ProviderSignIn.Builder attempt = newAttempt();
     URI redirect = URI.create(attempt.getRedirect());

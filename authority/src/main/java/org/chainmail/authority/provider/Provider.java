@@ -9,6 +9,7 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
@@ -48,6 +49,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.chainmail.authority.web.WebTrust;
@@ -66,11 +69,9 @@ public final class Provider {
   /**
    * Whom the provider vouches for.
    *
-   * @param account its own lasting name for them, which a change of login does not move
-   * @param subject its name for them towards this client, which most providers use for both
-   * @param idToken names their session at the provider. Empty if that offers no way to end it.
+   * @param sessionHint for {@link #signOut}. Absent if the provider offers no way to end a session.
    */
-  public record Vouched(String login, Hash account, Hash subject, Optional<String> idToken) {}
+  public record Vouched(String login, ProviderAccount account, Optional<String> sessionHint) {}
 
   private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
 
@@ -83,6 +84,9 @@ public final class Provider {
   private static final Set<String> YES = Set.of("true", "1");
   private static final int KEY_SET_BYTES = 256 << 10;
   private static final Duration CLOCK_SLACK = Duration.ofSeconds(5);
+
+  /** A longer token, such as one that lists many groups, fits neither a guest's frame nor a URL. */
+  private static final int HINT_CHARS = 3500;
 
   private final ProviderConfig config;
   private final ClientID client;
@@ -131,27 +135,40 @@ public final class Provider {
       throw new AuthorityRefusal("the provider did not ask who you are just now. Sign in again");
     }
     Optional<String> login = loginIn(claims);
-    String subject = claims.getSubject().getValue();
+    String token = tokens.getIDTokenString();
     return new Vouched(
         login.isPresent() ? login.get() : askForLogin(tokens, claims),
-        digest(claims, objectIdIn(claims).orElse(subject)),
-        digest(claims, subject),
+        accountIn(claims),
         Optional.ofNullable(discover().metadata.getEndSessionEndpointURI())
-            .map(_ -> tokens.getIDTokenString()));
+            .map(_ -> token.length() <= HINT_CHARS ? token : ""));
   }
 
-  /** Where to send the browser so that the provider forgets the user. */
-  public URI signOut(@Nullable URI redirect, String idToken) throws AuthorityRefusal {
+  /**
+   * Where to send the browser so that the provider forgets the user. With no hint, it asks first.
+   */
+  public URI signOut(@Nullable URI redirect, String hint) throws AuthorityRefusal {
+    URI endpoint = discover().metadata.getEndSessionEndpointURI();
+    if (endpoint == null) {
+      throw new AuthorityRefusal("the hospital's sign-in service offers no way to sign out");
+    }
     try {
-      return new LogoutRequest(
-              discover().metadata.getEndSessionEndpointURI(),
-              JWTParser.parse(idToken),
-              redirect,
-              null)
-          .toURI();
+      JWT token = hint.isEmpty() ? null : JWTParser.parse(hint);
+      return new LogoutRequest(endpoint, token, null, client, redirect, null, null).toURI();
     } catch (ParseException e) {
       throw new IllegalArgumentException("that is not a token from finish", e);
     }
+  }
+
+  /** Release 0.2.0 recorded the subject even where there is an object id. */
+  private ProviderAccount accountIn(IDTokenClaimsSet claims) {
+    String issuer = claims.getIssuer().getValue();
+    String subject = claims.getSubject().getValue();
+    String name = objectIdIn(claims).orElse(subject);
+    Set<Hash> aliases =
+        Stream.concat(Stream.of(issuer), config.movedFrom().stream())
+            .flatMap(at -> Stream.of(digest(at, name), digest(at, subject)))
+            .collect(Collectors.toSet());
+    return new ProviderAccount(issuer, digest(issuer, name), aliases, config.replaces());
   }
 
   private Optional<String> loginIn(ClaimsSet claims) {
@@ -200,8 +217,8 @@ public final class Provider {
         .map(_ -> claims.getStringClaim("oid"));
   }
 
-  private static Hash digest(IDTokenClaimsSet claims, String name) {
-    Encoder account = new Encoder().blob(claims.getIssuer().getValue().getBytes(UTF_8));
+  private static Hash digest(String issuer, String name) {
+    Encoder account = new Encoder().blob(issuer.getBytes(UTF_8));
     return Hash.digest(account.raw(name.getBytes(UTF_8)).toBytes());
   }
 

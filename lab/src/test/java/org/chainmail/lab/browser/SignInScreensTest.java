@@ -18,7 +18,6 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,14 +217,8 @@ class SignInScreensTest extends BrowserTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "sign-outs at the provider")
   void aSignOutThatTheProviderMissedIsRepeated() throws IOException {
-    hospital.list("cleo");
-    Tab pc = browse(hospital.page());
-    pc.press("This is a shared computer");
-    pc.press("Sign in with my hospital account");
-    logIn(pc, "cleo");
-    pc.press("Cancel");
+    Tab pc = leftSignedInAtTheProvider();
     AtomicInteger signOuts = new AtomicInteger();
     pc.page()
         .route(
@@ -247,6 +240,52 @@ class SignInScreensTest extends BrowserTest {
     assertThat(pc.find("#kc-login")).isVisible();
 
     assertThat(signOuts.get()).as("sign-outs at the provider").isEqualTo(2);
+  }
+
+  @Test
+  void aSignOutThatKeepsFailingIsWarnedOfAndKeepsNobodyOut() throws IOException {
+    Tab pc = leftSignedInAtTheProvider();
+    pc.page()
+        .route(
+            url -> url.contains("/logout?"),
+            it ->
+                it.fulfill(
+                    new Route.FulfillOptions()
+                        .setContentType("text/html")
+                        .setBody("<h1>Down</h1>")));
+    pc.press("Sign in with my hospital account");
+    for (int i = 0; i < 3; i++) {
+      assertThat(pc.find("h1")).hasText("Down");
+      pc.page().navigate(hospital.page().toString());
+    }
+    assertThat(pc.find("#kc-login")).isVisible();
+
+    pc.page().navigate(hospital.page().toString());
+
+    assertThat(pc.find(".caution")).containsText("may still be open in this browser");
+  }
+
+  @Test
+  void aSessionThatTheAuthorityCannotOpenIsEndedOnConfirmation() throws IOException {
+    Tab pc = leftSignedInAtTheProvider();
+    pc.page()
+        .evaluate(
+            "localStorage['provider-session'] = JSON.stringify({ sealed: 'x'.repeat(14000) })");
+
+    pc.press("Sign in with my hospital account");
+    pc.find("#kc-logout").click();
+
+    assertThat(pc.find("#username")).isEmpty();
+  }
+
+  private Tab leftSignedInAtTheProvider() throws IOException {
+    hospital.list("cleo");
+    Tab pc = browse(hospital.page());
+    pc.press("This is a shared computer");
+    pc.press("Sign in with my hospital account");
+    logIn(pc, "cleo");
+    pc.press("Cancel");
+    return pc;
   }
 
   /** One tab plays both phones, since a virtual security key cannot be moved to another. */

@@ -84,6 +84,7 @@ class SelfUpdateTest extends BrowserTest {
       assertThat(pc.find(".banners")).containsText("Updating locks this computer");
       pc.press("Lock");
       assertThat(pc.find("meta[name=next]")).isAttached();
+      assertThat(pc.find("h1")).hasText("Chainmail is locked");
     }
   }
 

@@ -13,4 +13,5 @@ A proof named only the newest keeper, so a hold that an earlier one had lifted i
 
 **Cost.** One optional field in a report to the witness, of 64 KiB at most, with each order to erase.
 
-**Left.** A device that joined at a checkpoint lacks the entries before it, and cannot give those as grounds. The witness takes fuller ones from a colleague who reports the same order. `theErasersDeviceJoinedAfterTheHoldWasLifted` is expected to fail.
+**A device that joined at a checkpoint** lacks the entries before it, so it has the relay prove them before its order is called done (`JoinersGrounds`). Its roster gives the appointments' indexes.
+Nothing gives that of a lifting. Reading back through a whole ward would cost every such order, so it reads on from the witness's newest hold, if there is one.

@@ -3,8 +3,8 @@
 **Found by** the simulation, among 8,510 fresh seeds. Any change of timing redraws them.
 
 **8001430: a send waited 7.6 s longer than allowed.** Its device was 9,900 entries behind on a slow link, and an order to erase lay near the end. `ErasureScout` reads ahead to that order and keeps only hashes, so the backlog was fetched twice.
-A change of leader had also had the first page sent five times. The send then ended rightly. Keeping the pages would mean storing entries whose missing bodies nothing yet explains, which is no small change.
-`LongWaitsTest.aBacklogThatEndsInAnErasureIsFetchedOnce` is expected to fail.
+A change of leader had also had the first page sent five times. The send then ended rightly. It now keeps the first 4 MiB of those pages in memory, and takes them in once the order is found (`LongWaitsTest.aBacklogThatEndsInAnErasureIsFetchedOnce`).
+Keeping more would mean storing entries whose missing bodies nothing yet explains.
 
 **8005006: a send waited 5.2 s, where 5 are allowed.** A member left the hospital, and the ward paused for 3 s while devices asked the witness to date her last entries, as [the manual](../docs/roster.md#revoked-devices) says. The sender's round trip was 390 ms. It has no test of its own.
 

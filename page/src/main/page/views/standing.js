@@ -115,6 +115,7 @@ const broken = (open, index) => html`
         Every message shown here passed its checks, but newer ones may be missing. Confirm recent
         orders by phone, and tell IT security now.
       </p>
+      ${open.detail?.restored ? html`<p>The restore of the servers may be the cause, if messages were erased just after it. The report says more.</p>` : nothing}
       <div class="buttons">${saveEvidence(open, "report", "txt")} ${reported(open)}</div>
     </div>
   </div>

@@ -18,6 +18,7 @@ import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.restoring.ErasureCourier;
 import org.chainmail.device.restoring.HandBack;
+import org.chainmail.device.restoring.HoldCourier;
 import org.chainmail.device.restoring.LostOrders;
 import org.chainmail.device.restoring.Restoration;
 import org.chainmail.device.sending.Called;
@@ -220,6 +221,13 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
                 parts.requests,
                 parts.decrees,
                 parts.directory,
+                new HoldCourier(
+                    parts.user(),
+                    parts.conversations,
+                    parts.wardParts,
+                    parts.decrees,
+                    parts.revocations,
+                    parts.requests),
                 parts.steps,
                 parts.store)
             : handBack;
@@ -232,6 +240,11 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
+  public void holdEarlierParts(ConversationId holder, Runnable then) {
+    handBack().giveHoldToEarlierParts(holder, then);
+  }
+
+  @Override
   public boolean awaitsLostOrders(ConversationId closed) {
     if (lostOrders == null) {
       lostOrders =
@@ -239,6 +252,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
               parts.conversations,
               parts.findings.heads(),
               parts.decrees,
+              parts.revocations,
               parts.requests,
               parts.steps,
               parts.store);

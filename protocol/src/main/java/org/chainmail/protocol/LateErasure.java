@@ -16,7 +16,8 @@ import java.util.Set;
  *     the release's author the keeper. They show what no relay could vouch for
  * @param receipt covers the order, and so says that those rights still stood
  * @param release the keeper's lifting of a hold that stood at the restore, in any later part
- * @param notice of the part's restore, if there is no founding to carry one
+ * @param notice of the part's restore, if there is no founding to carry one, and it has been
+ *     announced
  */
 public record LateErasure(
     List<Entry> foundings,
@@ -80,7 +81,7 @@ public record LateErasure(
     Control ordered = Control.of(order.entry);
     boolean sound =
         foundings.isEmpty()
-            ? notice.isPresent() && ordered instanceof Control.Erase
+            ? ordered instanceof Control.Erase
             : notice.isEmpty() && ordered instanceof Control.EraseEarlier;
     if (!sound) {
       throw new MalformedException("it is no order to erase a restored part");
@@ -101,6 +102,11 @@ public record LateErasure(
     return foundings.isEmpty();
   }
 
+  /** If not, it counts only where the shard is known to be closed, and from level 2 on. */
+  public boolean provesRestore() {
+    return !isInItsPart() || notice.isPresent();
+  }
+
   public ConversationId part() {
     return Control.of(order.entry) instanceof Control.EraseEarlier earlier
         ? earlier.part()
@@ -115,6 +121,11 @@ public record LateErasure(
 
   /** A clause that follows "because", or empty if the old chain must obey it. */
   public Optional<String> flaw(ChainState old, Trust trust) {
+    return flaw(old, Optional.empty(), trust);
+  }
+
+  /** For a shard, which may know of a hold that came after the restore. */
+  public Optional<String> flaw(ChainState old, Optional<LateHold> since, Trust trust) {
     if (!part().equals(old.conversation()) || !leadsToReceipt(trust)) {
       return Optional.of("it was not given in a successor of that conversation");
     }
@@ -145,7 +156,17 @@ public record LateErasure(
       return Optional.of(
           "a legal hold stood at the restore, and the keeper must lift it in the newest part");
     }
-    return Optional.empty();
+    // Where the hold itself lies, the chain's rules have judged the order.
+    return since
+        .filter(hold -> !hold.holder().equals(receipt.conversation()))
+        .filter(hold -> !(isReleased(keepers, old, trust) && isReleasedAfter(hold)))
+        .map(_ -> "a legal hold was placed since, and the keeper must lift it in the newest part");
+  }
+
+  private boolean isReleasedAfter(LateHold hold) {
+    return release
+        .filter(it -> hold.isBefore(it.entry.header().conversation(), it.index()))
+        .isPresent();
   }
 
   private boolean leadsToReceipt(Trust trust) {

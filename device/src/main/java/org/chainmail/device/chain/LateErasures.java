@@ -38,12 +38,12 @@ public final class LateErasures {
     return store.note(NOTE + old, in -> new Kept(in.u64(), in.blob()));
   }
 
-  /** Keeps what a reply proves. {@code old} is the chain at the relay's head. */
-  public static void learn(Delivery reply, ChainState old, Verifier verifier, DeviceStore store) {
-    proofIn(reply)
+  /** An order that goes further than the last. {@code old} is the chain at the relay's head. */
+  public static Optional<LateErasure> provedBy(
+      Delivery reply, ChainState old, Verifier verifier, DeviceStore store) {
+    return proofIn(reply)
         .filter(proof -> proof.before() > before(old.conversation(), store))
-        .filter(proof -> proof.flaw(old, verifier.trust()).isEmpty())
-        .ifPresent(proof -> note(proof, store));
+        .filter(proof -> proof.flaw(old, verifier.trust()).isEmpty());
   }
 
   /** How far the order in a reply reaches, whether or not it is sound. */

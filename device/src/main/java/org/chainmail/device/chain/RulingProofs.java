@@ -2,6 +2,7 @@ package org.chainmail.device.chain;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
@@ -59,8 +60,19 @@ public final class RulingProofs {
     return Stream.of(newest.hold, newest.order, newest.earlier);
   }
 
+  /** Whether the device has seen a hold lifted there. */
+  public static boolean hasRelease(ConversationId id, DeviceStore store) {
+    return Newest.of(id, store).release > 0;
+  }
+
   /** Empty if the device lacks the entry, or joined after it. */
   public static Optional<RosterProof> of(View view, long index, DeviceStore store) {
+    return of(view, index, store, Map.of());
+  }
+
+  /** With grounds from before the device's checkpoint, by index, each under the view's receipt. */
+  public static Optional<RosterProof> of(
+      View view, long index, DeviceStore store, Map<Long, LateErasure.Placed> fetched) {
     Receipt receipt = view.receipt();
     if (receipt == null) {
       return Optional.empty();
@@ -68,11 +80,12 @@ public final class RulingProofs {
     StoredChain chain = new StoredChain(store, view, receipt);
     return store.entries(view.id(), index, index).stream()
         .filter(_ -> index >= chain.firstIndex())
-        .map(stored -> proof(stored, chain))
+        .map(stored -> proof(stored, chain, fetched))
         .findAny();
   }
 
-  private static RosterProof proof(StoredEntry stored, StoredChain chain) {
+  private static RosterProof proof(
+      StoredEntry stored, StoredChain chain, Map<Long, LateErasure.Placed> fetched) {
     RosterProof.Builder proof =
         RosterProof.newBuilder()
             .setReceipt(Protos.bytes(chain.receipt().encode()))
@@ -83,13 +96,14 @@ public final class RulingProofs {
                     .setEntry(Protos.bytes(stored.entry().encode()))
                     .addAllPath(Lists.transform(chain.placed(stored).path(), Protos::bytes)));
     if (stored.entry().header().kind() == Kind.ERASE) {
-      proof.setGrounds(Protos.bytes(grounds(stored, chain)));
+      proof.setGrounds(Protos.bytes(grounds(stored, chain, fetched)));
     }
     return proof.build();
   }
 
   /** A backup may lack them too. It is likeliest to have the oldest, so those give way. */
-  private static byte[] grounds(StoredEntry order, StoredChain chain) {
+  private static byte[] grounds(
+      StoredEntry order, StoredChain chain, Map<Long, LateErasure.Placed> fetched) {
     DeviceStore store = chain.store();
     boolean isForEarlier = Control.of(order.entry()) instanceof Control.EraseEarlier;
     List<View> newestFirst =
@@ -100,9 +114,12 @@ public final class RulingProofs {
                     .map(Seam::old))
             .toList();
     Optional<LateErasure.Placed> release =
-        newestFirst.stream().flatMap(part -> releaseIn(part, chain)).findFirst();
+        Stream.concat(
+                fetched.values().stream().filter(it -> it.entry().header().kind() == Kind.HOLD),
+                newestFirst.stream().flatMap(part -> releaseIn(part, chain)))
+            .findFirst();
     List<LateErasure.Placed> appointments =
-        Appointments.behind(order, newestFirst.reversed(), store);
+        Appointments.behind(order, newestFirst.reversed(), store, fetched);
     while (true) {
       byte[] encoded = new LateErasure.Grounds(appointments, release).encode();
       if (encoded.length <= PostLimits.GROUNDS_BYTES) {

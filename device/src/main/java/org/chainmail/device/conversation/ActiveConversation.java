@@ -68,6 +68,9 @@ public final class ActiveConversation
     /** Whether a successor holds these chunks. If not, it is reviewed as they are copied there. */
     boolean hasFilesIn(ConversationId successor, List<Hash> chunks);
 
+    /** Runs once the shards of a held successor's earlier parts have been told of the hold. */
+    void holdEarlierParts(ConversationId holder, Runnable then);
+
     /** This device's order to erase an earlier part has been saved. */
     void onErasureOrdered(StoredEntry order, ConversationId part);
   }
@@ -407,7 +410,11 @@ public final class ActiveConversation
 
   @Override
   public void onceWitnessed(long index, Runnable then) {
-    device.findings().witnessing.onceKept(state.id(), index, then);
+    boolean isLateHold =
+        state.view().access().charter().restored().isPresent()
+            && state.lastOf(Kind.HOLD, index, index).isPresent();
+    Runnable next = isLateHold ? () -> device.features().holdEarlierParts(state.id(), then) : then;
+    device.findings().witnessing.onceKept(state.id(), index, next);
   }
 
   /** Otherwise a second restore could lose it, and its messages would be left out of the next. */

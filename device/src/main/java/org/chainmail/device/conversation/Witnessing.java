@@ -3,14 +3,17 @@ package org.chainmail.device.conversation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.heads.HeadChecks;
@@ -139,6 +142,12 @@ final class Witnessing {
     }
     Entry entry = store.entries(id, index, index).getFirst().entry();
     boolean ofMembers = entry.header().kind() == Kind.MEMBERS;
+    long longer = Math.min(2 * pause, LONGEST_PAUSE_MILLIS);
+    Runnable again =
+        () ->
+            steps
+                .task(() -> post(steps, id, index, subject, longer, then))
+                .in(steps.jittered(pause));
     heads.keep(
         head,
         ofMembers ? List.of(proof.getEntry()) : List.of(),
@@ -146,7 +155,7 @@ final class Witnessing {
         ofMembers ? index - 1 : Long.MAX_VALUE,
         answer -> {
           if (answer.filter(kept -> holds(kept, proof, subject, ofMembers)).isPresent()) {
-            then.run();
+            completeGrounds(id, index, answer.orElseThrow().holdIndex(), then, again);
             return;
           }
           if (answer.isPresent()) {
@@ -154,18 +163,34 @@ final class Witnessing {
             conversations.get(id).gap.refresh();
             conversations.get(subject).gap.refresh();
           }
-          steps
-              .task(
-                  () ->
-                      post(
-                          steps,
-                          id,
-                          index,
-                          subject,
-                          Math.min(2 * pause, LONGEST_PAUSE_MILLIS),
-                          then))
-              .in(steps.jittered(pause));
+          again.run();
         });
+  }
+
+  /** A backup may lack what allowed an order to erase, and so may a device that joined late. */
+  private void completeGrounds(
+      ConversationId id, long index, long holdIndex, Runnable then, Runnable again) {
+    StoredEntry order =
+        store.entries(id, index, index).stream()
+            .filter(it -> it.entry().header().kind() == Kind.ERASE)
+            .findAny()
+            .orElse(null);
+    if (order == null) {
+      then.run();
+      return;
+    }
+    ConversationState state = conversations.get(id).state;
+    Receipt head = Objects.requireNonNull(state.view().receipt());
+    Consumer<RosterProof> post =
+        fuller ->
+            heads.keep(
+                head,
+                List.of(),
+                List.of(fuller),
+                Long.MAX_VALUE,
+                answer -> (answer.isPresent() ? then : again).run());
+    new JoinersGrounds(state.view(), order, state.requests(), store)
+        .fetch(holdIndex, fuller -> fuller.ifPresentOrElse(post, then));
   }
 
   private static boolean holds(

@@ -2,6 +2,7 @@ package org.chainmail.device.receiving;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
@@ -20,10 +21,12 @@ import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.relay.Delivery;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +54,7 @@ public final class Intake {
   }
 
   /** It is not yet verified, and the device may have left its node by the time that it is. */
-  private record EarlyPush(Delivery delivery, String node) {}
+  public record EarlyPush(Delivery delivery, String node) {}
 
   private final ConversationState state;
   private final Task task;
@@ -65,6 +68,10 @@ public final class Intake {
 
   private long orderedErasure;
   private long unexplainedErasure = -1;
+
+  /** The delivery in which {@link #unexplainedErasure} was met, until a scout takes it. */
+  private @Nullable EarlyPush heldUp;
+
   private boolean warnedOverdue;
   private @Nullable ProofDebt proofDebt;
 
@@ -115,15 +122,44 @@ public final class Intake {
     return unexplainedErasure;
   }
 
+  public Optional<EarlyPush> takeHeldUp() {
+    Optional<EarlyPush> taken = Optional.ofNullable(heldUp);
+    heldUp = null;
+    return taken;
+  }
+
+  /** For pages that were read in the search for an order, and can now be judged. */
+  public void retake(List<EarlyPush> pages) {
+    pages.forEach(page -> early.put(page.delivery.getIndex(), page));
+    task.soon();
+  }
+
   public void endSearchForOrder() {
     unexplainedErasure = -1;
+    heldUp = null;
   }
 
   /** The index before which a verified order, perhaps still ahead of the view, erases bodies. */
   long orderedErasure() {
     return Math.max(
         orderedErasure,
-        state.isRestored() ? state.erasedBefore() : state.view().access().erasedBefore());
+        mayHaveLostOrders() ? state.erasedBefore() : state.view().access().erasedBefore());
+  }
+
+  private boolean mayHaveLostOrders() {
+    return state.isRestored() || gap.isClosed();
+  }
+
+  /** Keeps the order to erase that a reply proves. {@code old} is the chain at the relay's head. */
+  public void learnLateErasure(Delivery reply, ChainState old) {
+    LateErasure order = LateErasures.provedBy(reply, old, verifier, state.store()).orElse(null);
+    if (order != null && (order.provesRestore() || mayHaveLostOrders())) {
+      LateErasures.note(order, state.store());
+      if (!order.provesRestore()) {
+        // If the relay only pretends to be closed, this receipt will prove a fork.
+        owe(order.receipt(), order.receipt().head().index());
+      }
+    }
   }
 
   public void allowErasure(long before, boolean ordered) {
@@ -211,13 +247,17 @@ public final class Intake {
     Receipt receipt = null;
     try {
       gap.hint(Protos.index(delivery.getHead()));
-      LateErasures.learn(delivery, state.view().chain(), verifier, state.store());
+      learnLateErasure(delivery, state.view().chain());
       if (acceptShared(delivery)) {
         return;
       }
       receipt = verifier.receiptOf(state.id(), delivery);
       if (receipt != null) {
+        boolean wasHeldUp = unexplainedErasure >= 0;
         take(delivery, receipt, answersRead);
+        if (!wasHeldUp && unexplainedErasure >= 0) {
+          heldUp = new EarlyPush(delivery, node);
+        }
       }
     } catch (BrokenChain broken) {
       gap.onBroken(broken.index());

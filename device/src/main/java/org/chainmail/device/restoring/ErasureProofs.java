@@ -2,11 +2,13 @@ package org.chainmail.device.restoring;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.Appointments;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
@@ -24,8 +26,13 @@ record ErasureProofs(ActiveConversations conversations) {
   LateErasure ofSuccessorsOrder(StoredEntry order, List<Entry> foundings, ConversationId part) {
     ConversationState holder = stateOf(order.entry());
     StoredChain chain = chainOf(holder);
-    Optional<LateErasure.Placed> release =
+    boolean wasHeld =
         conversations.get(part).state.view().access().charter().held()
+            || foundings.stream()
+                .anyMatch(
+                    it -> RulingProofs.hasRelease(it.header().conversation(), holder.store()));
+    Optional<LateErasure.Placed> release =
+        wasHeld
             ? holder
                 .lastOf(Kind.HOLD, chain.firstIndex(), order.index())
                 .map(chain::placed)
@@ -34,7 +41,7 @@ record ErasureProofs(ActiveConversations conversations) {
     return new LateErasure(
         foundings,
         Appointments.behind(
-            order, Lists.transform(foundings, it -> stateOf(it).view()), holder.store()),
+            order, Lists.transform(foundings, it -> stateOf(it).view()), holder.store(), Map.of()),
         chain.receipt(),
         chain.placed(order),
         release);
@@ -65,7 +72,7 @@ record ErasureProofs(ActiveConversations conversations) {
         order ->
             new LateErasure(
                 List.of(),
-                Appointments.behind(order, List.of(part.view()), part.store()),
+                Appointments.behind(order, List.of(part.view()), part.store(), Map.of()),
                 chain.receipt(),
                 chain.placed(order),
                 part.lastOf(Kind.HOLD, from, order.index()).map(chain::placed),
@@ -88,9 +95,9 @@ record ErasureProofs(ActiveConversations conversations) {
   }
 
   /** For the part's own order. Empty if it is for an earlier part. */
-  static Optional<LateErasure> ofWitnessedOrder(Ruling order, RestoreNotice notice) {
+  static Optional<LateErasure> ofWitnessedOrder(Ruling order, Optional<RestoreNotice> notice) {
     return Control.of(order.entry()) instanceof Control.Erase
-        ? Optional.of(ofWitnessedOrder(order, List.of(), Optional.of(notice)))
+        ? Optional.of(ofWitnessedOrder(order, List.of(), notice))
         : Optional.empty();
   }
 

@@ -18,6 +18,7 @@ import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
@@ -26,8 +27,9 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.LateErasure;
 
 /**
- * Gives a restored relay all that its backup lacked and this device holds: entries, orders to
- * erase, keys and files. A conversation in which any of that is refused is noted, and tried again.
+ * Gives a restored relay all that its backup lacked and this device holds: entries, holds, orders
+ * to erase, keys and files. A conversation in which any of that is refused is noted, and tried
+ * again.
  */
 public final class HandBack implements Sweep.Job {
   public static final int AT_ONCE = 8;
@@ -43,6 +45,7 @@ public final class HandBack implements Sweep.Job {
   private final LostFiles files;
   private final LostEntries entries;
   private final LostKeys keys;
+  private final HoldCourier holds;
   private final Task retry;
   private final Backoff pauses;
   private boolean retrying;
@@ -53,12 +56,14 @@ public final class HandBack implements Sweep.Job {
       Requests requests,
       KnownDecrees decrees,
       DirectoryLookups directory,
+      HoldCourier holds,
       Steps steps,
       DeviceStore store) {
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
     this.store = store;
+    this.holds = holds;
     files =
         new LostFiles(
             conversations,
@@ -101,6 +106,17 @@ public final class HandBack implements Sweep.Job {
     files.given().check(id -> noteUnless(false, id));
   }
 
+  /** For a hold in a successor. A shard that refuses it, or is not reached, is tried again. */
+  public void giveHoldToEarlierParts(ConversationId holder, Runnable then) {
+    Countdown.forEach(
+        holds.heldBefore(holder),
+        (part, done) -> {
+          noteUnless(false, part);
+          holds.give(part, _ -> done.run());
+        },
+        then);
+  }
+
   /** Asks the relay for its head, and gives it the entries after that. */
   public void offerEntries(ConversationId id) {
     entries.offer(id, taken -> noteUnless(taken, id));
@@ -126,7 +142,7 @@ public final class HandBack implements Sweep.Job {
   /** One kind that is refused does not hold up the next. */
   private void giveAll(ConversationId id, Runnable then) {
     List<BiConsumer<ConversationId, Consumer<Boolean>>> kinds =
-        List.of(entries::offer, this::giveOrder, keys::give, files::give);
+        List.of(entries::offer, holds::give, this::giveOrder, keys::give, files::give);
     give(id, kinds.iterator(), true, then);
   }
 

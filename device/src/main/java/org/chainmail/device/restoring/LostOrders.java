@@ -14,6 +14,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.link.Requests;
@@ -28,6 +29,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.Level;
 
 /**
  * A backup brings erased bodies back. So before a device reads from a closed shard, it gives that
@@ -44,6 +46,7 @@ public final class LostOrders {
   private final ActiveConversations conversations;
   private final HeadChecks heads;
   private final KnownDecrees decrees;
+  private final Revocations revocations;
   private final Requests requests;
   private final Steps steps;
   private final DeviceStore store;
@@ -56,12 +59,14 @@ public final class LostOrders {
       ActiveConversations conversations,
       HeadChecks heads,
       KnownDecrees decrees,
+      Revocations revocations,
       Requests requests,
       Steps steps,
       DeviceStore store) {
     this.conversations = conversations;
     this.heads = heads;
     this.decrees = decrees;
+    this.revocations = revocations;
     this.requests = requests;
     this.steps = steps;
     this.store = store;
@@ -136,9 +141,8 @@ public final class LostOrders {
 
     private Optional<LateErasure> proof(Ruling order, List<Entry> foundings) {
       if (foundings.isEmpty()) {
-        return decrees
-            .notice(part)
-            .flatMap(notice -> ErasureProofs.ofWitnessedOrder(order, notice));
+        return ErasureProofs.ofWitnessedOrder(order, decrees.notice(part))
+            .filter(it -> it.provesRestore() || revocations.level().isAtLeast(Level.TWO));
       }
       return Control.of(order.entry()) instanceof Control.EraseEarlier earlier
               && earlier.part().equals(part)

@@ -147,7 +147,7 @@ final class OldChainExaminer {
     if (order.head().index() > old.state.view().head().index()) {
       old.summary()
           .restore()
-          .flatMap(notice -> ErasureProofs.ofWitnessedOrder(order, notice))
+          .flatMap(notice -> ErasureProofs.ofWitnessedOrder(order, Optional.of(notice)))
           .map(LateErasures::showing)
           .ifPresent(proof -> old.state.requests().ask(old.state.id().shard(), proof, _ -> {}));
     }

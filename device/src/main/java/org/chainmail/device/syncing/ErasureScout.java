@@ -1,5 +1,7 @@
 package org.chainmail.device.syncing;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
@@ -12,13 +14,21 @@ import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Fault;
+import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
  * An order to erase comes later in the chain than what it erases. So on meeting a missing body, the
- * device verifies ahead, keeping nothing but hashes, until it finds that order or the head.
+ * device verifies ahead until it finds that order or the head. It keeps the first pages in memory,
+ * and of the rest only hashes.
  */
 public final class ErasureScout {
+
+  /** All that is kept is then taken in at once. */
+  private static final long MOST_KEPT_BYTES = 4 << 20;
+
+  private static final String VOID_ORDER =
+      "its body was erased on an order that does not hold. The restore may be the cause, if a hold or a loss of rights came back only afterwards";
 
   private final ConversationState state;
   private final Task task;
@@ -29,6 +39,8 @@ public final class ErasureScout {
   private final long erased;
   private final long headAtFirst;
   private final Lookahead ahead;
+  private final List<Intake.EarlyPush> kept = new ArrayList<>();
+  private long bytesRead;
   private boolean reading;
   private boolean ended;
 
@@ -51,35 +63,45 @@ public final class ErasureScout {
   }
 
   void advance() {
-    if (!reading) {
+    intake
+        .takeHeldUp()
+        .filter(page -> follows(page.delivery()))
+        .ifPresent(
+            page ->
+                onRead(RelayFrame.newBuilder().setDelivery(page.delivery()).build(), page.node()));
+    if (!reading && !ended) {
       reading = true;
       state.ask(
           task,
           RangeFetch.read(state.id(), ahead.state().head().index() + 1, Gap.PAGE_ENTRIES),
-          this::onRead);
+          reply -> onRead(reply, state.node()));
     }
   }
 
-  private void onRead(RelayFrame reply) {
+  private boolean follows(Delivery page) {
+    return page.getIndex() == ahead.state().head().index() + 1;
+  }
+
+  private void onRead(RelayFrame reply, String node) {
     reading = false;
     try {
       if (reply.hasDelivery() && reply.getDelivery().getEntriesCount() == 0) {
-        LateErasures.learn(reply.getDelivery(), ahead.state(), verifier, state.store());
+        intake.learnLateErasure(reply.getDelivery(), ahead.state());
         onHeadReached(LateErasures.claimedBefore(reply.getDelivery()));
-      } else if (reply.getDelivery().getIndex() == ahead.state().head().index() + 1
-          && reply.hasDelivery()) {
-        verify(EntryPage.of(state.id(), reply.getDelivery()).after(ahead.state().head()));
+      } else if (reply.hasDelivery() && follows(reply.getDelivery())) {
+        verify(new Intake.EarlyPush(reply.getDelivery(), node));
       } else {
         gap.fail();
       }
     } catch (BrokenChain broken) {
-      state.brokenLink(broken);
+      state.brokenLink(broken, node);
       end();
       gap.fail();
     }
   }
 
-  private void verify(EntryPage page) throws BrokenChain {
+  private void verify(Intake.EarlyPush read) throws BrokenChain {
+    EntryPage page = EntryPage.of(state.id(), read.delivery()).after(ahead.state().head());
     long base = page.oldestBase();
     if (base >= 0 && ahead.hashAt(base) == null) {
       backfill.want(base);
@@ -87,8 +109,13 @@ public final class ErasureScout {
       return;
     }
     var _ = ahead.extend(page, verifier);
+    bytesRead += read.delivery().getSerializedSize();
+    if (bytesRead <= MOST_KEPT_BYTES) {
+      kept.add(read);
+    }
     if (ahead.state().access().erasedBefore() > erased) {
       intake.allowErasure(ahead.state().access().erasedBefore(), true);
+      intake.retake(kept);
       end();
     }
   }
@@ -101,7 +128,7 @@ public final class ErasureScout {
     }
     if (claimedBefore > erased && state.isRestored() && readsAll()) {
       // No node may have those bodies, and a device that stopped here could never write again.
-      state.brokenLink(new BrokenChain(erased, Fault.MISSING_BODY));
+      state.brokenLink(new BrokenChain(erased, VOID_ORDER));
       intake.allowErasure(claimedBefore, false);
       end();
       return;

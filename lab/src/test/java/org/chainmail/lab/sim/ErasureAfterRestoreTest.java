@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,11 +73,25 @@ class ErasureAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what the first device to return is served")
   void theErasersDeviceJoinedAfterTheHoldWasLifted() {
     save(keeper, new Control.Hold(true));
     List<Long> backup = relay.backUp();
     save(keeper, new Control.Hold(false));
+    eraseFromANewDevice();
+    assertStaysErased(backup);
+  }
+
+  @Test
+  void theErasersDeviceJoinedAfterSheWasAppointed() {
+    save(sister, rights(false, doctor, nurse));
+    List<Long> backup = relay.backUp();
+    save(sister, rights(true, nurse));
+    save(nurse, rights(true, doctor));
+    eraseFromANewDevice();
+    assertStaysErased(backup);
+  }
+
+  private void eraseFromANewDevice() {
     switchOff(keeper, doctor, nurse);
     fill();
     SimulatedDevice joiner = enrol("doctor");
@@ -87,8 +100,6 @@ class ErasureAfterRestoreTest extends DisasterWard {
     switchOff(sister);
     save(joiner, erase);
     switchOff(joiner);
-
-    assertStaysErased(backup);
   }
 
   private List<Long> backUp(boolean withASuccessor) {

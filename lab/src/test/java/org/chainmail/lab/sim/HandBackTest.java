@@ -6,11 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.device.chain.Gap;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
@@ -220,8 +222,12 @@ class HandBackTest extends DisasterWard {
     suspend(nurse, sister);
     send(doctor, "give dose");
     List<Long> backup = relay.backUp();
+    // So that her one page ends before the order, and that nobody is left who has it.
+    IntStream.range(0, Gap.PAGE_ENTRIES).forEach(_ -> beginSending(doctor, "obs"));
+    world.runFor(Duration.ofMinutes(1));
     change(doctor, new Control.Erase(2));
     doctor.machine().kill();
+    wipeWitnesses();
     int[] pages = {0};
     nurse.setLie(
         ServerRole.RELAY,

@@ -13,7 +13,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.heads.Kept;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -22,6 +21,8 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A legal hold outlasts a restore, and can be placed after one. */
 class HoldsAfterRestoreTest extends DisasterWard {
@@ -67,13 +68,17 @@ class HoldsAfterRestoreTest extends DisasterWard {
         .containsExactly(Message.Legibility.ERASED);
   }
 
-  @Test
-  @KnownIssue(failsAt = "what is served under the hold")
-  void anAdminCannotEraseTheOldPartFromASuccessorOfHerOwn() {
+  @ParameterizedTest(name = "the old shard loses the hold in a second restore: {0}")
+  @ValueSource(booleans = {false, true})
+  void anAdminCannotEraseTheOldPartFromASuccessorOfHerOwn(boolean restoredAgain) {
     long index = held(doctor, "evidence").index();
     restore(relay.backUp());
     send(sister, "we go on");
+    List<Long> backup = relay.backUp();
     assertThat(outcomeOf(keeper, new Control.Hold(true))).isInstanceOf(Outcome.Saved.class);
+    if (restoredAgain) {
+      restoreEveryPart(backup);
+    }
     Summary old = summaryOn(doctor, ward);
     NewConversation hers =
         new NewConversation(
@@ -105,6 +110,24 @@ class HoldsAfterRestoreTest extends DisasterWard {
         .map(Message::legibility)
         .as("what is served under the hold")
         .containsExactly(Message.Legibility.READABLE);
+  }
+
+  @Test
+  void aHoldThatCameAndWentSinceTheRestoreBarsNoOrderInALaterPart() {
+    long index = held(doctor, "evidence").index();
+    restoreAndGoOn();
+    outcomeOf(keeper, new Control.Hold(true));
+    outcomeOf(keeper, new Control.Hold(false));
+    switchOff(keeper);
+    restoreAndGoOn();
+
+    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
+
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 /** What becomes of a device, and of its sends, while it is away. */
 class LongWaitsTest extends DisasterWard {
   @Test
-  @KnownIssue(failsAt = "the entries that she fetches")
   void aBacklogThatEndsInAnErasureIsFetchedOnce() {
     suspend(sister, nurse);
     int backlog = Gap.PAGE_ENTRIES + 10;

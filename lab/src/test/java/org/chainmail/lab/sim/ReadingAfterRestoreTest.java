@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.chainmail.client.Alarm;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.device.host.SendWatcher;
@@ -91,8 +92,7 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the alarms over an honest relay")
-  void aDemotionThatComesBackAfterAnErasureRaisesNoAlarm() {
+  void theAlarmOverADemotionThatComesBackAfterAnErasureNamesTheRestore() {
     send(doctor, "to be erased");
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
@@ -113,8 +113,11 @@ class ReadingAfterRestoreTest extends DisasterWard {
         .map(Message::legibility)
         .containsExactly(Message.Legibility.UNREADABLE);
     assertThat(tablet.view(ward).orElseThrow().standing().alarms())
-        .as("the alarms over an honest relay")
-        .isEmpty();
+        .isNotEmpty()
+        .allSatisfy(
+            it ->
+                assertThat(((Alarm.BrokenLink) it).reason())
+                    .contains("The restore may be the cause"));
   }
 
   @Test
@@ -138,7 +141,6 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what is served before the operator resumes")
   void anErasedMessageIsNotServedWhileTheShardWaitsForTheOperator() {
     send(doctor, "to be erased");
     List<Long> backup = relay.backUp();

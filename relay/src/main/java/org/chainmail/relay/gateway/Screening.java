@@ -15,6 +15,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.LateHold;
 import org.chainmail.protocol.LateSeat;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
@@ -142,6 +143,9 @@ final class Screening {
   private int receipt(ShowReceipt shown) {
     if (!shown.getLateSeat().isEmpty()) {
       return LateSeat.decode(shown.getLateSeat().toByteArray()).part().shard(); // Which checks it.
+    }
+    if (!shown.getLateHold().isEmpty()) {
+      return LateHold.decode(shown.getLateHold().toByteArray()).part().shard();
     }
     if (!shown.getLateErasure().isEmpty()) {
       // The shard checks the rest, against the old chain.

@@ -29,10 +29,13 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.LateHold;
 import org.chainmail.protocol.LateSeat;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.command.Reader;
@@ -325,10 +328,38 @@ final class Leadership {
     return answer;
   }
 
-  /** Its founding proves the authority's notice, so the conversation is a restored one. */
+  private CompletableFuture<RelayFrame> keep(UserId user, LateHold hold) {
+    boolean isKeeper =
+        services
+            .directory()
+            .decrees()
+            .policy()
+            .flatMap(RecordsPolicy::keeper)
+            .equals(Optional.of(user));
+    if (!isKeeper || !isClosedAtLevelTwo()) {
+      throw new RequestRefused(
+          Failure.Reason.FORBIDDEN, "only the records keeper may hold a restored part");
+    }
+    return sequencer
+        .commit(List.of(op().setLateHold(Protos.bytes(hold.encode())).build()))
+        .thenApply(_ -> DONE);
+  }
+
+  private boolean isClosedAtLevelTwo() {
+    return isClosed() && services.directory().level().isAtLeast(Level.TWO);
+  }
+
   private CompletableFuture<RelayFrame> obey(LateErasure order) {
+    if (!order.provesRestore() && !isClosedAtLevelTwo()) {
+      throw new RequestRefused(Failure.Reason.MALFORMED, "no restore has been announced");
+    }
     Operation erase = op().setLateErasure(Protos.bytes(order.encode())).build();
-    return stored(() -> order.flaw(store.chain(order.part()).state(), services.trust()))
+    return stored(
+            () ->
+                order.flaw(
+                    store.chain(order.part()).state(),
+                    LateOrders.holdAgainst(store, order),
+                    services.trust()))
         .thenCompose(
             flaw -> {
               if (flaw.isPresent()) {
@@ -362,6 +393,9 @@ final class Leadership {
   private CompletableFuture<RelayFrame> examine(UserId user, ShowReceipt shown) {
     if (!shown.getLateSeat().isEmpty()) {
       return admit(user, LateSeat.decode(shown.getLateSeat().toByteArray()));
+    }
+    if (!shown.getLateHold().isEmpty()) {
+      return keep(user, LateHold.decode(shown.getLateHold().toByteArray()));
     }
     if (!shown.getLateErasure().isEmpty()) {
       return obey(LateErasure.decode(shown.getLateErasure().toByteArray()));

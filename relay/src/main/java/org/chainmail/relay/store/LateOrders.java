@@ -3,6 +3,7 @@ package org.chainmail.relay.store;
 import java.util.Optional;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.LateHold;
 import org.chainmail.storage.Changes;
 
 /**
@@ -16,6 +17,26 @@ public final class LateOrders {
   public static Optional<LateErasure> of(ChainStore store, ConversationId old) {
     return Optional.ofNullable(store.facts().get(Table.LATE_ORDER, key(old)))
         .map(LateErasure::decode);
+  }
+
+  /** None for an order that has been obeyed, which devices hand back after each restore. */
+  public static Optional<LateHold> holdAgainst(ChainStore store, LateErasure order) {
+    return holdOn(store, order.part())
+        .filter(_ -> erasedBefore(store, order.part()) < order.before());
+  }
+
+  private static Optional<LateHold> holdOn(ChainStore store, ConversationId old) {
+    return Optional.ofNullable(
+            store.facts().get(Table.LATE_HOLD, Table.LATE_HOLD.key(old).toBytes()))
+        .map(LateHold::decode);
+  }
+
+  static void hold(ChainStore store, byte[] encoded, Changes changes) {
+    LateHold hold = LateHold.decode(encoded);
+    if (holdOn(store, hold.part()).stream()
+        .allMatch(it -> it.isBefore(hold.holder(), hold.index()))) {
+      changes.put(Table.LATE_HOLD, Table.LATE_HOLD.key(hold.part()).toBytes(), encoded);
+    }
   }
 
   static void obey(ChainStore store, byte[] encoded, Changes changes) {

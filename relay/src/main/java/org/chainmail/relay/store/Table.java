@@ -39,6 +39,8 @@ enum Table implements KeySpace {
    * A restored conversation: of its successors' orders to erase it, the one that reaches furthest.
    */
   LATE_ORDER('l', Family.FACTS),
+  /** A restored conversation: the newest hold in a later part that its shard has been told of. */
+  LATE_HOLD('H', Family.FACTS),
   /** Conversation, device, epoch, granter: a wrapped key. */
   WRAP('w', Family.FACTS),
   /** Conversation, device: its wish for keys. */

@@ -125,6 +125,9 @@ public final class Transaction {
             write(
                 changes ->
                     LateOrders.obey(store, operation.getLateErasure().toByteArray(), changes));
+        case LATE_HOLD ->
+            write(
+                changes -> LateOrders.hold(store, operation.getLateHold().toByteArray(), changes));
         case READER -> admit(new UserId(operation.getUser()), operation.getReader());
         case LEVEL -> raiseLevel(new Level(operation.getLevel()));
         case FREEZE -> freeze(Protos.conversation(operation.getFreeze()));

@@ -71,6 +71,9 @@ public final class ChaosCommand implements Callable<Integer> {
           "Draw only from some of: ${COMPLETION-CANDIDATES}. Default: all but the last two.")
   private List<FaultKind> faults = FaultKind.USUAL;
 
+  @Option(names = "--witnesses", paramLabel = "N", description = "1 to 3. Default: 1.")
+  private int witnesses = 1;
+
   @Option(names = "--out", paramLabel = "DIR", description = "Default: a temporary folder.")
   private @Nullable Path out;
 
@@ -88,6 +91,9 @@ public final class ChaosCommand implements Callable<Integer> {
     if (runs < 1 || parallel < 1 || seconds < 1) {
       throw new ParameterException(
           spec.commandLine(), "--runs, --parallel and --seconds must be at least 1.");
+    }
+    if (witnesses < 1 || witnesses > Shape.MOST_WITNESSES) {
+      throw new ParameterException(spec.commandLine(), "--witnesses must be 1 to 3.");
     }
     Workload workload = workloadOptions.workload();
     Path base = out == null ? Files.createTempDirectory("chainmail-chaos-") : out;
@@ -120,7 +126,7 @@ public final class ChaosCommand implements Callable<Integer> {
     int ports = idlePorts.remove();
     try {
       judgement =
-          new FaultRun(seed, Duration.ofSeconds(seconds), workload, faults, Rig.LIGHT)
+          new FaultRun(seed, Duration.ofSeconds(seconds), workload, faults, Rig.LIGHT, witnesses)
               .run(folder, ports);
     } catch (IOException | RuntimeException e) {
       Files.writeString(folder.resolve("error"), Throwables.getStackTraceAsString(e));

@@ -20,7 +20,11 @@ import org.chainmail.lab.workload.Workload;
  * @param faults the kinds to draw from
  */
 record FaultRun(
-    long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch) {
+    long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch, int witnesses) {
+
+  FaultRun(long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch) {
+    this(seed, length, workload, faults, launch, 1);
+  }
 
   /**
    * Runs in an empty folder, and leaves the record and every process's log there.
@@ -29,7 +33,7 @@ record FaultRun(
    */
   Judgement run(Path folder, int firstPort) throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom(seed);
-    Shape shape = Shape.draw(random, firstPort);
+    Shape shape = Shape.draw(random, firstPort).withWitnesses(witnesses);
     List<FaultKind> menu = new ArrayList<>(faults);
     // Clocks that can jump slow every start, so only some runs have them.
     if (random.nextInt(3) != 0 && menu.size() > 1) {

@@ -14,14 +14,24 @@ import org.chainmail.consensus.admin.Init;
  * @param spares nodes that are laid out and wired, so that the cluster can grow into them
  * @param firstPort 0 for any free ones
  */
-record Shape(int nodes, int spares, int shards, int replicas, int firstPort) {
+record Shape(int nodes, int spares, int shards, int replicas, int witnesses, int firstPort) {
+  static final int MOST_WITNESSES = 3;
+
   /** Enough for any shape that is drawn. */
-  static final int PORTS = 30;
+  static final int PORTS = 36;
 
   /** Small, so that even a short run compacts its logs and sends snapshots. */
   static final int SNAPSHOT_EVERY_BYTES = 128 * 1024;
 
   private static final int SPARES = 3;
+
+  Shape(int nodes, int spares, int shards, int replicas, int firstPort) {
+    this(nodes, spares, shards, replicas, 1, firstPort);
+  }
+
+  Shape withWitnesses(int count) {
+    return new Shape(nodes, spares, shards, replicas, count, firstPort);
+  }
 
   static Shape threeNodes(int shards) {
     return new Shape(3, 0, shards, 3, 0);
@@ -38,6 +48,7 @@ record Shape(int nodes, int spares, int shards, int replicas, int firstPort) {
   ClusterPlan plan() {
     return ClusterPlan.ofNodes(nodes + spares)
         .withZones(replicas)
+        .withWitnesses(witnesses)
         .withFirstPort(firstPort)
         .withNodeSettings(
             "snapshot_every_bytes = " + SNAPSHOT_EVERY_BYTES + "\nstorage_memory_mib = 64\n");

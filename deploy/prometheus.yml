@@ -12,7 +12,7 @@ scrape_configs:
       - targets: ["relay1.example.org:7402", "relay2.example.org:7402", "relay3.example.org:7402"]
   - job_name: chainmail-witness
     static_configs:
-      - targets: ["witness.example.org:7412"]
+      - targets: ["witness.example.org:7412", "witness2.example.org:7412", "witness3.example.org:7412"]
   - job_name: chainmail-authority
     static_configs:
       - targets: ["authority.example.org:7422"]

@@ -20,7 +20,12 @@ import org.chainmail.lab.workload.Workload;
  * @param faults the kinds to draw from
  */
 record FaultRun(
-    long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch, int witnesses) {
+    long seed,
+    Duration length,
+    Workload workload,
+    List<FaultKind> faults,
+    Launch launch,
+    int witnesses) {
 
   FaultRun(long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch) {
     this(seed, length, workload, faults, launch, 1);

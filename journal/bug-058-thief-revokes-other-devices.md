@@ -7,9 +7,9 @@
 **Fix.** Both need a sign-in or an invitation. That is not used up, so it also enrols the replacement. A device can always revoke itself, or a retired spare key that another has replaced,
 and a sign-in at a shared PC needs no more.
 
-**Left.** An enrolment counts as a sign-in for the ten minutes that one lasts, against earlier devices and spare keys. That is how a user replaces a lost phone, in every release and in programs that follow the manual,
-and nothing tells that user from a thief who takes the new phone in those minutes. The first fix allowed an hour, against any device. The thief can no longer cut off the owner's next device, which can revoke the stolen one.
+**Two fixes fell short.** They let an enrolment count as a sign-in, first for an hour and then for ten minutes, so that replacing a lost phone took one step.
+Nothing tells that user from a thief who takes the new phone in those minutes, so the exception is gone.
 
-**Tests.** `WhoGetsInTest`, `SharedPcTest`, `PeopleIT` and `ColleaguesTest`. `ThiefsRevocationTest` shows what is left.
+**Tests.** `WhoGetsInTest`, `SharedPcTest`, `PeopleIT` and `ColleaguesTest`. `ThiefsRevocationTest` has the new phone.
 
 **Cost.** An honest revocation takes one more step, and needs an operator where there is no provider.

@@ -12,17 +12,9 @@ import {
   replaceExposedKey,
 } from "./spare-keys.js";
 
-/** A minute less than the authority allows. */
-const JUST_ENROLLED_MS = 9 * 60_000;
-
 /** @param {OwnDevices} own @param {OwnDevice} chosen */
 const needsNoProof = ({ devices }, chosen) =>
-  devices.some((each) =>
-    each.current
-      ? Date.now() - each.enrolledAt < JUST_ENROLLED_MS &&
-        (chosen.spareKey || chosen.enrolledAt < each.enrolledAt)
-      : chosen.exposed && each.spareKey && !each.exposed,
-  );
+  chosen.exposed && devices.some((each) => each.spareKey && !each.exposed);
 
 export const thisDevice = () => showDevices("");
 

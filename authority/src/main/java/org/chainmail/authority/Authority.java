@@ -397,7 +397,7 @@ public final class Authority implements AutoCloseable {
               .orElseThrow(() -> new AuthorityRefusal(user + " has no such unrevoked device"));
       boolean isReplaced = directory.isRevoked(id) && !liveSpareKeys(user).isEmpty();
       if (!target.equals(device) && !isReplaced) {
-        certifier.requireUserPresent(device, target, invitation);
+        certifier.requireUserPresent(device, invitation);
       }
       // A passer-by at a shared PC must not delete the history that the last spare key opens.
       if (device.signIn().isEmpty()

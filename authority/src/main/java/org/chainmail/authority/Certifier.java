@@ -179,23 +179,15 @@ final class Certifier {
 
   /**
    * For a revocation. The invitation stays usable. A sign-in at a shared PC began with the user's
-   * own spare key, and an enrolment shows as much as a sign-in, for as long, to replace a lost
-   * device.
+   * own spare key.
    */
-  void requireUserPresent(Certificate device, Certificate target, String invitation)
-      throws AuthorityRefusal {
+  void requireUserPresent(Certificate device, String invitation) throws AuthorityRefusal {
     if (!invitation.isEmpty()) {
       checkUsable(ownInvitation(invitation, device));
-    } else if (device.signIn().isEmpty() && !replaces(device, target)) {
+    } else if (device.signIn().isEmpty()) {
       throw new AuthorityRefusal(
           "revoking that needs a sign-in or an invitation, to show that this device is in its user's hands. An operator can also revoke it");
     }
-  }
-
-  private boolean replaces(Certificate device, Certificate target) {
-    List<Certificate> oldestFirst = directory.devices(device.subject());
-    return clock.millis() - devices.of(device).getEnrolledMs() <= SIGNED_IN.toMillis()
-        && (target.isSpareKey() || oldestFirst.indexOf(target) < oldestFirst.indexOf(device));
   }
 
   private Invitation ownInvitation(String textOrCode, Certificate device) throws AuthorityRefusal {

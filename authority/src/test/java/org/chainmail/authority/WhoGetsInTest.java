@@ -160,14 +160,15 @@ class WhoGetsInTest {
   }
 
   @Test
-  void aNewDeviceNeedsNoProofOnlyForTenMinutesAndOnlyAgainstAnEarlierOne() throws Exception {
+  void evenANewDeviceNeedsProof() throws Exception {
     Certificate lost = hospital.enrol("ada");
     Certificate laptop = hospital.enrol("ada");
     Signer phone = hospital.device("ada");
     Certificate later = hospital.enrol("ada");
 
     assertThatThrownBy(() -> revoke(phone, later, "")).hasMessageContaining("needs a sign-in");
-    revoke(phone, lost, "");
+    assertThatThrownBy(() -> revoke(phone, lost, "")).hasMessageContaining("needs a sign-in");
+    revoke(phone, lost, signIn(OWN_ACCOUNT).toText());
     hospital.clockAhead = Duration.ofMinutes(11);
     assertThatThrownBy(() -> revoke(phone, laptop, "")).hasMessageContaining("needs a sign-in");
 

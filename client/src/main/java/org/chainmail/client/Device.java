@@ -261,12 +261,12 @@ public final class Device implements AutoCloseable {
     return thread.ask(DeviceCore::ownDevices);
   }
 
-  /** Has the authority revoke one of this user's devices, for good. */
+  /** Has the authority revoke this device, or a spare key that another has replaced, for good. */
   public CompletableFuture<Void> revoke(Hash device) {
     return revoke(device, "");
   }
 
-  /** After this device's first hour, revoking another needs an invitation, which stays usable. */
+  /** Revoking another device or spare key needs an invitation, which stays usable. */
   public CompletableFuture<Void> revoke(Hash device, String invitation) {
     return thread.await((core, done) -> core.revoke(device, invitation, done));
   }

@@ -92,7 +92,7 @@ class SpareKeysTest {
         .containsExactly(held);
     SpareKeys.Added tooSoon = get(replacement.addSpareKey(newKey(), "", ""));
     assertThat(tooSoon.replaced()).as("the old key is still the only way to the history").isZero();
-    get(replacement.revoke(tooSoon.id()));
+    get(replacement.revoke(tooSoon.id(), hospital.cluster().invite(phone.user().name())));
     get(replacement.recover(key));
     SpareKey next = newKey();
 
@@ -204,13 +204,13 @@ class SpareKeysTest {
   }
 
   @Test
-  void revokingTheSpareKeyEndsItsSignInsAndReplacesTheKeysThatTheyHeld() {
+  void revokingTheSpareKeyEndsItsSignInsAndReplacesTheKeysThatTheyHeld() throws IOException {
     Hash spare = addSpareKey();
     Device pc = signIn();
     saved(in(pc).send("before"));
     List<Hash> held = Lists.transform(get(in(pc).keys()), EpochKey::commitment);
 
-    get(phone.revoke(spare));
+    get(phone.revoke(spare, hospital.cluster().invite(phone.user().name())));
     eventually(() -> pc.trouble().equals(Optional.of(Trouble.REVOKED)));
     eventually(() -> get(bob.devicesOf(List.of(phone.user()))).size() == 1);
     long after = saved(ward.send("after")).index();

@@ -5,7 +5,6 @@ import static org.chainmail.lab.client.Hospital.get;
 
 import org.chainmail.client.Device;
 import org.chainmail.client.people.OwnDevice;
-import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -13,7 +12,6 @@ class ThiefsRevocationTest {
   @RegisterExtension final Hospital hospital = new Hospital();
 
   @Test
-  @KnownIssue(failsAt = "the owner's devices")
   void holdingADeviceInItsFirstTenMinutesIsNotEnoughToRevokeItsOwnersOthers() {
     Device laptop = hospital.device("ann");
     Device stolen = hospital.device("ann");

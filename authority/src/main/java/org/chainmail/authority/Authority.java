@@ -310,6 +310,7 @@ public final class Authority implements AutoCloseable {
           .setName(member.name())
           .setDepartment(member.department())
           .setLeft(member.left())
+          .setMayHaveReturned(registrar.mayHaveReturned(member.user()))
           .setService(member.isService())
           .setKeeper(keeper.equals(Optional.of(member.user())))
           .setStaffNumber(ledger.numbers.of(member.user().name()))
@@ -337,6 +338,11 @@ public final class Authority implements AutoCloseable {
    * device, so its user's spare keys are retired with it. Revoking one of those deletes its wraps.
    */
   public List<Certificate> revoke(UserId subject, Hash id) throws IOException {
+    return revoke(subject, id, false);
+  }
+
+  /** One that is repeated after a restore is older than its record, so no witness may date it. */
+  List<Certificate> revoke(UserId subject, Hash id, boolean repeated) throws IOException {
     synchronized (ledger) {
       List<Certificate> found =
           Stream.concat(
@@ -352,7 +358,11 @@ public final class Authority implements AutoCloseable {
             certificate.role() == Role.DEVICE && !certificate.isSpareKey()
                 ? liveSpareKeys(subject)
                 : List.of();
-        ledger.commit(List.of(retiring(exposed).addRevocations(registrar.revocation(certificate))));
+        ledger.commit(
+            List.of(
+                retiring(exposed)
+                    .addRevocations(registrar.revocation(certificate))
+                    .setHandedBack(repeated)));
         LOG.info("Revoked {}", certificate);
       }
       return found;
@@ -360,15 +370,16 @@ public final class Authority implements AutoCloseable {
   }
 
   /** For a certificate that was signed in a part of the directory which has been lost. */
-  void revokeUnlisted(UserId subject, Hash id) throws IOException {
+  void revokeUnlisted(UserId subject, Hash id, boolean repeated) throws IOException {
     synchronized (ledger) {
       if (ledger.devices.knows(id)) {
-        var _ = revoke(subject, id);
+        var _ = revoke(subject, id, repeated);
       } else if (!directory.isRevoked(id)) {
         ledger.commit(
             List.of(
                 retiring(liveSpareKeys(subject))
-                    .addRevocations(registrar.revocation(id, subject))));
+                    .addRevocations(registrar.revocation(id, subject))
+                    .setHandedBack(repeated)));
         LOG.info("Revoked {} of {}, which is not in the directory", id, subject);
       }
     }
@@ -414,8 +425,19 @@ public final class Authority implements AutoCloseable {
 
   /** Revokes all of a person's certificates and invitations, and returns the certificates. */
   public List<Certificate> revokeLeaver(UserId user) throws IOException {
+    return revokeLeaver(user, false);
+  }
+
+  List<Certificate> revokeLeaver(UserId user, boolean repeated) throws IOException {
     synchronized (ledger) {
       List<Certificate> held = registrar.personalCertificates(user);
+      if (repeated && !held.isEmpty()) {
+        ledger.commit(
+            List.of(
+                DirectoryChange.newBuilder()
+                    .addAllRevocations(Lists.transform(held, registrar::revocation))
+                    .setHandedBack(true)));
+      }
       Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
       carryOut(List.of(sign(order, Optional.empty())));
       held.forEach(certificate -> LOG.info("Revoked {}", certificate));

@@ -279,7 +279,7 @@ final class Desk {
 
   private AuthorityReply.Builder takeBack(HandBack lost, Certificate peer) throws IOException {
     if (peer.role() == Role.DEVICE) {
-      authority.salvage().takeRevocations(lost.getChangesList());
+      authority.salvage().takeFromADevice(lost.getChangesList());
     } else {
       Set<Hash> subscribed = authority.salvage().takeBranch(lost.getChangesList());
       if (!subscribed.isEmpty()) {
@@ -321,14 +321,15 @@ final class Desk {
           asker.role() == Role.DEVICE
               ? authority.revokeFor(
                   asker, Protos.hash(revoke.getCertificate()), revoke.getInvitation())
-              : authority.revoke(subject, Protos.hash(revoke.getCertificate()));
-      case LEAVER -> authority.revokeLeaver(subject);
+              : authority.revoke(
+                  subject, Protos.hash(revoke.getCertificate()), revoke.getRepeated());
+      case LEAVER -> authority.revokeLeaver(subject, revoke.getRepeated());
       case INVITATIONS -> {
         authority.cancelInvitations(subject);
         yield List.of();
       }
       case UNLISTED -> {
-        authority.revokeUnlisted(subject, Protos.hash(revoke.getUnlisted()));
+        authority.revokeUnlisted(subject, Protos.hash(revoke.getUnlisted()), revoke.getRepeated());
         yield List.of();
       }
       case WHAT_NOT_SET -> throw new AuthorityRefusal("the request does not say what to revoke");

@@ -144,6 +144,18 @@ final class Registrar {
                 .toList());
   }
 
+  /** Whether they are a leaver only by a departure that a restore had lost. */
+  boolean mayHaveReturned(UserId user) {
+    return directory.hasLeft(user)
+        && directory.wasHandedBack(Revocation.idOfDeparture(user, directory.lastDeparture(user)));
+  }
+
+  /** For a return that was handed back after its departure. It outranks no other lost order. */
+  DirectoryChange.Builder returning(UserId user) {
+    Order order = Order.newBuilder().setUser(user.name()).setReturning(true).build();
+    return sign(order, Optional.empty(), listedAt(user) + 1).change.toBuilder().clearRevocations();
+  }
+
   private long listedAt(UserId user) {
     return directory.staff().find(user.name()).map(Staff.Member::serial).orElse(0L);
   }
@@ -176,8 +188,9 @@ final class Registrar {
     if (order.getLeaves()) {
       personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
       directory.retiredSpareKeys(user).forEach(held -> change.addRevocations(revocation(held)));
-      // Wards may hold someone whom a restored directory has lost.
-      if (known.filter(Staff.Member::left).isEmpty()) {
+      // Wards may hold someone whom a restored directory has lost, and a lost return must not undo
+      // this.
+      if (known.filter(Staff.Member::left).isEmpty() || mayHaveReturned(user)) {
         change.addRevocations(departure(user, serial));
       }
     }

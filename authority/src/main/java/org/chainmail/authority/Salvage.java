@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.Staff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,6 +129,18 @@ final class Salvage {
         && trust.certifies(certificate, certificate.role());
   }
 
+  /** A device brings what no server did, so every copy of that part of the directory is gone. */
+  void takeFromADevice(List<DirectoryChange> lost) throws IOException {
+    synchronized (ledger) {
+      long before = ledger.bytes();
+      takeRevocations(lost);
+      if (ledger.bytes() > before) {
+        LOG.warn(
+            "Devices cannot hand back the rest of what came after the backup: enrolments, spare keys, staff numbers, service marks and ties to accounts. See 'If every copy was lost' in docs/identity.md");
+      }
+    }
+  }
+
   /** Also the policy, the rotas and the handovers that are later than the directory's. */
   void takeRevocations(List<DirectoryChange> lost) throws IOException {
     synchronized (ledger) {
@@ -166,6 +180,7 @@ final class Salvage {
                       : retiring(user, found.keySet()))
           .filter(change -> change.getListingsCount() + change.getRetiredCount() > 0)
           .forEach(step::add);
+      returners(found).forEach(user -> step.add(registrar.returning(user)));
       // In the same step, so that no device acts on a lost order in between.
       found.values().stream()
           .filter(Revocation::isSupersession)
@@ -177,6 +192,26 @@ final class Salvage {
       decree(decreer.without(Sets.union(leavers.keySet(), Sets.filter(named, directory::hasLeft))));
       takeHandovers(lost);
     }
+  }
+
+  /** Those whose departure was handed back by a device that had not heard of their return. */
+  private List<UserId> returners(Map<Hash, Revocation> found) {
+    if (found.isEmpty()) {
+      return List.of();
+    }
+    Set<UserId> leftAgain =
+        found.values().stream()
+            .filter(it -> it.isDeparture() && it.serial() > directory.lastDeparture(it.subject()))
+            .filter(it -> !found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())))
+            .map(Revocation::subject)
+            .collect(Collectors.toSet());
+    return Streams.stream(directory.staff().after(""))
+        .filter(Staff.Member::left)
+        .map(Staff.Member::user)
+        .filter(user -> registrar.mayHaveReturned(user) && !leftAgain.contains(user))
+        .filter(
+            it -> found.containsKey(Revocation.idOfReturnAfter(it, directory.lastDeparture(it))))
+        .toList();
   }
 
   /** A revocation does not say whether a spare key's wraps were to go, so they are kept. */

@@ -78,7 +78,9 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
   }
 
   private static boolean canLeave(PersonRecord person) {
-    return !person.getLeft() && !person.getService() && !person.getKeeper();
+    return (!person.getLeft() || person.getMayHaveReturned())
+        && !person.getService()
+        && !person.getKeeper();
   }
 
   private static Set<Change> changes(PersonRecord before, StaffList.Person now) {

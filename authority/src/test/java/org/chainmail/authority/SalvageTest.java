@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.frames.Protos;
@@ -281,6 +282,28 @@ class SalvageTest {
     hospital.operator().revokeLeaver(BEN);
     order(Order.newBuilder().setUser("ben").setReturning(true));
     return directory().decrees().rota(role).orElseThrow();
+  }
+
+  @Test
+  void aReturnThatIsHandedBackLateCountsUnlessTheOperatorHasSaidSinceThatTheyLeft()
+      throws IOException {
+    hospital.operator().revokeLeaver(BEN);
+    hospital.operator().revokeLeaver(CY);
+    DirectoryChange.Builder stale = DirectoryChange.newBuilder();
+    directory().revocations(0).forEach(it -> stale.addRevocations(Protos.bytes(it.encode())));
+    order(Order.newBuilder().setUser("ben").setReturning(true));
+    order(Order.newBuilder().setUser("cy").setReturning(true));
+    DirectoryChange.Builder current = restore();
+    handBack(stale);
+    Path file = Files.writeString(hospital.root.resolve("staff.csv"), "login\nann\n");
+    StaffList list = StaffList.read(file, SheetFormat.USUAL, null, null);
+    StaffPlan sync =
+        StaffPlan.of(hospital.operator().people(), list, Set.of(BEN), Duration.ofDays(1));
+    hospital.operator().draft(sync.steps().stream().map(StaffPlan.Step::order).toList()).apply();
+
+    handBack(current);
+
+    assertThat(List.of(BEN, CY)).filteredOn(directory()::hasLeft).containsExactly(CY);
   }
 
   @Test

@@ -3,25 +3,17 @@ package org.chainmail.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityMain;
 import org.chainmail.client.AccountKey;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.QueuedLog;
-import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.KeyCover;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +31,7 @@ import picocli.CommandLine.Parameters;
       ListCommand.class,
       RoleCommand.class,
       KeeperCommand.class,
-      AuthorityCommands.Revoke.class,
+      RevokeCommand.class,
       AuthorityCommands.Recover.class
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the required fields.
@@ -160,77 +152,6 @@ final class AuthorityCommands {
       identity.save(out);
       show("", identity.certificate());
       return Exit.DONE;
-    }
-  }
-
-  @Command(name = "revoke", description = "Revoke a lost device, a server or a leaver, for good.")
-  static final class Revoke extends AuthorityAction {
-    private static final Pattern WHOLE_ID = Pattern.compile("\\p{XDigit}{64}");
-
-    @Parameters(paramLabel = "NAME", description = "The user or server.")
-    UserId name;
-
-    @ArgGroup(multiplicity = "1")
-    Scope scope;
-
-    static final class Scope {
-      @Option(
-          names = "--certificate",
-          paramLabel = "ID",
-          description =
-              "One certificate, by 8 or more digits of the id that 'list' shows, or all of one that it lacks.")
-      @Nullable String id;
-
-      @Option(names = "--leaver", description = "All of a person's certificates and invitations.")
-      boolean leaver;
-
-      @Option(names = "--invitations", description = "Only a person's unused invitations.")
-      boolean invitations;
-    }
-
-    @Override
-    int run(AuthorityClient authority) throws IOException {
-      if (scope.invitations) {
-        authority.cancelInvitations(name);
-        tell("No invitation issued so far for " + name + " will work.");
-        return Exit.DONE;
-      }
-      if (scope.id != null) {
-        revokeOne(scope.id, authority);
-        return Exit.DONE;
-      }
-      Optional<PersonRecord> before = authority.person(name);
-      boolean hadCertificates = !authority.certificateIds(name).isEmpty();
-      List<Certificate> revoked = authority.revokeLeaver(name);
-      revoked.forEach(certificate -> show("revoked ", certificate));
-      if (before.isEmpty() && revoked.isEmpty()) {
-        // A mistyped name must not look like a leaver who has been cut off.
-        throw new CommandFailure(
-            "%s now counts as a leaver, but was not in the directory. Check the name."
-                .formatted(name));
-      }
-      tell(
-          before.filter(PersonRecord::getLeft).isEmpty()
-              ? "They drop out of their wards. One that has no other admin gets its longest-serving member."
-              : name + " had already left" + (hadCertificates ? "." : ", and never had a device."));
-      return Exit.DONE;
-    }
-
-    private void revokeOne(String id, AuthorityClient authority) throws IOException {
-      List<Hash> known = authority.certificateIds(name);
-      // An id that starts like a listed one is more likely that one, mistyped.
-      if (WHOLE_ID.matcher(id).matches()
-          && known.stream().noneMatch(it -> it.toString().regionMatches(true, 0, id, 0, 8))) {
-        authority.revokeUnlisted(name, Hash.of(HexFormat.of().parseHex(id)));
-        tell("Revoked, although the directory listed no such certificate of " + name + ".");
-        return;
-      }
-      List<Certificate> revoked =
-          authority.revoke(name, Ids.only(known, it -> it, id, "chainmail authority list " + name));
-      revoked.forEach(certificate -> show("revoked ", certificate));
-      if (revoked.isEmpty()) {
-        tell("It was revoked already.");
-      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import java.io.IOException;
 import java.util.Optional;
 import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,15 @@ final class KeeperCommand extends AuthorityAction {
       throw misuse("Give a USER, perhaps with --chats, or give --none.");
     }
     if (none || user != null) {
+      Optional<UserId> former = policyAt(authority).flatMap(RecordsPolicy::keeper);
       authority.nameKeeper(Optional.ofNullable(user), chats);
+      if (former.isPresent() && !former.get().equals(user) && !hasDevice(former.get(), authority)) {
+        tell(
+            "%1$s has no device, so nobody can seat the next keeper in a ward whose only member is %1$s. Enrol a device for %1$s, and open their spare key on it."
+                .formatted(former.get()));
+      }
     }
-    Optional<RecordsPolicy> policy =
-        Optional.of(authority.decrees().getRecordsPolicy())
-            .filter(it -> !it.isEmpty())
-            .map(it -> RecordsPolicy.decode(it.toByteArray()));
+    Optional<RecordsPolicy> policy = policyAt(authority);
     Optional<UserId> keeper = policy.flatMap(RecordsPolicy::keeper);
     boolean coversChats = keeper.isPresent() && policy.orElseThrow().coversChats();
     print(
@@ -51,5 +55,16 @@ final class KeeperCommand extends AuthorityAction {
             .orElse("The hospital has no records keeper."),
         new JsonObject().put("keeper", keeper.orElse(null)).put("chats", coversChats));
     return Exit.DONE;
+  }
+
+  private static Optional<RecordsPolicy> policyAt(AuthorityClient authority) throws IOException {
+    return Optional.of(authority.decrees().getRecordsPolicy())
+        .filter(it -> !it.isEmpty())
+        .map(it -> RecordsPolicy.decode(it.toByteArray()));
+  }
+
+  private static boolean hasDevice(UserId user, AuthorityClient authority) throws IOException {
+    return authority.certificates(user).stream()
+        .anyMatch(it -> it.role() == Role.DEVICE && !it.isSpareKey());
   }
 }

@@ -188,6 +188,33 @@ class AuthorityCommandsTest extends OperatorTest {
   }
 
   @Test
+  void theOperatorHearsOfAFormerKeeperWhoCannotSeatTheNext() {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "records"));
+    enrol(operate(Exit.DONE, "invite", "archive"));
+    operate(Exit.DONE, "keeper", "archive");
+    operate(Exit.DONE, "keeper", "records");
+    assertThat(told).isEmpty();
+    operate(Exit.DONE, "revoke", "records", "--certificate", phone.id().toString());
+
+    operate(Exit.DONE, "keeper", "archive");
+
+    assertThat(told).contains("records has no device");
+  }
+
+  @Test
+  void everyKindOfRevocationCanBeMarkedAsRepeated() {
+    Hash listed = enrol(operate(Exit.DONE, "invite", "ada")).id();
+    Hash leavers = enrol(operate(Exit.DONE, "invite", "ben")).id();
+    Hash unlisted = Hash.digest(new byte[1]);
+
+    operate(Exit.DONE, "revoke", "ada", "--repeated", "--certificate", listed.toString());
+    operate(Exit.DONE, "revoke", "ada", "--repeated", "--certificate", unlisted.toString());
+    operate(Exit.DONE, "revoke", "ben", "--repeated", "--leaver");
+
+    assertThat(List.of(listed, leavers, unlisted)).allMatch(authority.directory()::wasHandedBack);
+  }
+
+  @Test
   void aRetiredSpareKeyIsNoDevice() throws IOException {
     Certificate phone = enrol(operate(Exit.DONE, "invite", "ada", "--staff-number", "1"));
     spareKeyBeside(phone);

@@ -19,7 +19,11 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
 
   /** {@code serial} is larger in each later departure of someone who came back. */
   public static Revocation departure(UserId leaver, long serial, SigningKey authority) {
-    return issue(id(Purpose.DEPARTURE, leaver, serial), leaver, authority);
+    return issue(idOfDeparture(leaver, serial), leaver, authority);
+  }
+
+  public static Hash idOfDeparture(UserId leaver, long serial) {
+    return id(Purpose.DEPARTURE, leaver, serial);
   }
 
   /**

@@ -30,12 +30,14 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Trouble;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.frames.Protos;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -154,16 +156,21 @@ class RestoredAuthorityTest {
 
   @Test
   void whatAThiefWritesWhileTheRevocationIsLostIsDisownedByAMemberWhoKnewOfIt() throws IOException {
-    assertAThiefIsDisowned(false);
+    assertAThiefIsDisowned(false, false);
   }
 
   @Test
   @KnownIssue(failsAt = "what is disowned")
   void soItIsIfTheOperatorRepeatsTheRevocationAndTheWitnessWasLostToo() throws IOException {
-    assertAThiefIsDisowned(true);
+    assertAThiefIsDisowned(true, false);
   }
 
-  private void assertAThiefIsDisowned(boolean repeated) throws IOException {
+  @Test
+  void soItIsIfTheOperatorSaysThatTheRevocationIsRepeated() throws IOException {
+    assertAThiefIsDisowned(true, true);
+  }
+
+  private void assertAThiefIsDisowned(boolean repeated, boolean saysSo) throws IOException {
     Device stolen = hospital.device("ada");
     Device ben = hospital.device("ben");
     Device porter = hospital.device("porter");
@@ -185,7 +192,8 @@ class RestoredAuthorityTest {
     saved(ward.send("give 500 mg"));
     get(ward.catchUp());
     if (repeated) {
-      hospital.order(authority -> authority.revoke(stolen.user(), phone));
+      Revoke.Builder order = Revoke.newBuilder().setCertificate(Protos.bytes(phone));
+      hospital.order(authority -> authority.revoke(stolen.user(), order.setRepeated(saysSo)));
     } else {
       porter.resume();
     }
@@ -223,7 +231,6 @@ class RestoredAuthorityTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "is a leaver")
   void soDoTheyIfTheFirstDeviceToConnectWasOffAtTheReturn() throws IOException {
     assertAReturnerStays(true);
   }

@@ -173,11 +173,6 @@ public final class AuthorityClient implements AutoCloseable {
         .toList();
   }
 
-  /** For a certificate that the directory has lost, as in a restore. */
-  public void revokeUnlisted(UserId subject, Hash certificate) throws IOException {
-    revoke(subject, Revoke.newBuilder().setUnlisted(Protos.bytes(certificate)));
-  }
-
   /** Returns the certificate, or nothing if it was revoked already. */
   public List<Certificate> revoke(UserId subject, Hash certificate) throws IOException {
     return revoke(subject, Revoke.newBuilder().setCertificate(Protos.bytes(certificate)));
@@ -253,7 +248,7 @@ public final class AuthorityClient implements AutoCloseable {
     Transport.shutDown(group);
   }
 
-  private List<Certificate> revoke(UserId subject, Revoke.Builder revoke) throws IOException {
+  public List<Certificate> revoke(UserId subject, Revoke.Builder revoke) throws IOException {
     return certificates(AuthorityRequest.newBuilder().setRevoke(revoke.setSubject(subject.name())));
   }
 

@@ -13,3 +13,14 @@ The rest is open. She and the relay can still have someone removed, or serve a n
 **Test.** `RulingAfterRestoreTest.noDeviceErasesItsCopyForAnOrderThatTurnsUpAfterItsAuthorWasPutOut`. `FormerRulerTest` shows the rest.
 
 **Cost.** An honest order that comes back that late leaves devices' copies until a present admin erases again.
+
+**The rest, at level 2.** The witness records each conversation's size when it first touches it after the notice (`SizesAtRestore`). Past that, entries by admins who have since been unseated are void (`FormerRulers`).
+
+| Date it by | |
+|---|---|
+| What had been repeated when she was unseated, with no witness | She names whoever put her out, and the two stories are then alike |
+| The witness's head, always | A witness that was lost with the relay is refilled by devices that are behind. A removed admin could then void her own removal by unseating its author, with no lying relay |
+| The same, if it has seen a pledge | Pledges that were waiting reach the new disk too |
+| **The same, if its store is a week older than the notice** | Chosen. Otherwise it says nothing, and all is as before |
+
+`FormerRulerTest` now passes with such a witness, and `UndatedEntriesTest` has the honest cases. Left: a younger witness, and a joiner whose checkpoint lies past the order. A witness that was rolled back gives too small a size. An honest order that never reached a witness causes an alarm on new devices, once its author is unseated.

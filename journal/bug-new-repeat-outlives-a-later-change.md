@@ -23,3 +23,5 @@ The same check found that a repeated addition hides a later lost promotion, for 
 **Tests.** `SupersededRepeatsTest`. The promotion, with and without the witness, the addition and the rename were each seen to fail.
 
 **Cost.** An admin who gives such a seat anew without knowing of the removal, or did so under 0.3.0, has to give it again. So she may after an addition, a removal and another addition that come back one by one. A seat that is given back knowingly takes one more entry.
+
+**Since then** [one function](wanted-roster.md) has replaced `Repeats`, and both open cases pass at level 2.

@@ -9,3 +9,5 @@
 **Not fixed.** The rules allow only the first three by that order, so a device could choose rightly only in the smallest wards. Another order is a change to the rules, and devices of earlier releases would call its heir a broken link. The heir is still a member, and can pass the rights on.
 
 **Test.** `RulingAfterRestoreTest.theHeirIsStillWhoeverHasServedLongest`, which is expected to fail.
+
+**Fixed at level 2.** A founding may list its seats by length of service, and the chain's state keeps that order. It does so only where the order differs from the alphabet's. Members check it against the old chain, or the founder could put herself first (`aFounderCannotPutHerselfAheadOfThoseWhoHaveServedLonger`). A modified founder can still leave the order out.

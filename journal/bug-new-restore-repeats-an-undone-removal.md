@@ -11,3 +11,5 @@
 **Test.** `RulingAfterRestoreTest.someoneWhoWasRemovedAndAddedAgainComesBackWithThatEntry`, seen to fail.
 
 **Left.** A repeated demotion looks like a new one, so a promotion that had undone it must be made again by hand. Guessing could give rights back to someone who had just lost them. `someoneWhoWasDemotedAndPromotedAgainEndsAsAnAdmin` is expected to fail.
+
+**Since then** a repeat is [marked](wanted-roster.md) at level 2, and that test passes.

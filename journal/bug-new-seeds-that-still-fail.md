@@ -22,3 +22,5 @@ On the released code, 1,998 of seeds 9000000 to 9001999 pass. Neither of the oth
 **9000398: two sends never ended.** The witness showed their author as removed, at an index past what a restored shard had kept. They were neither saved nor refused 160 s later. Why was not traced.
 
 **Cost.** None.
+
+9000398 has since been [traced and fixed](bug-send-waits-for-a-claim.md).

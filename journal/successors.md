@@ -68,3 +68,8 @@ turns away a later founding, which the device reports.
 | One successor for each list of members | Two honest founders, of whom one knows of a removal, get one each |
 | Numbered attempts, and the lowest sound one wins | A device that is left out of the first cannot judge it, and follows the second alone |
 | A founding that carries the false one, for everyone to judge | Sound on paper, and not built. It changes the founding's format, and needs a limit of one attempt for each user |
+
+## Rival admins
+
+If each branch of a fork has demoted the other's admin, both can continue the ward. The shard cannot refuse the second, since it cannot see who was an admin, and any member could then block the true one. Devices cannot pick one by a rule, since that would hand the ward to whichever admin the relay preferred.
+So members of both are warned where they write, and an admin retires hers, which is a plain removal of its members and needs no new form. Someone who is in only one of the two is not warned.

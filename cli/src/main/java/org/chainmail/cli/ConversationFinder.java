@@ -296,7 +296,7 @@ final class ConversationFinder {
                 startsId(name, summary.id())
                     || (summary.title().equals(name)
                         && successors.of(summary).isEmpty()
-                        && !successors.isRetired(summary)
+                        && !Successors.isRetired(summary, all, device.user())
                         && !(isRestored && summary.head().index() < 0)))
         .toList();
   }

@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /**
  * Which conversations continue which. Anyone can cite a predecessor, so a citation counts only if
@@ -86,11 +88,13 @@ final class Successors {
   }
 
   /** Whether the user is out of this successor, and in another of the same conversation. */
-  boolean isRetired(Summary next) {
-    return !next.members().containsKey(device.user())
-        && predecessorOf(next).stream()
-            .flatMap(old -> of(old).stream())
-            .anyMatch(other -> other.members().containsKey(device.user()));
+  static boolean isRetired(Summary next, List<Summary> all, UserId user) {
+    Optional<ConversationId> old = next.predecessor().map(Control.Predecessor::conversation);
+    return old.isPresent()
+        && !next.members().containsKey(user)
+        && all.stream()
+            .filter(other -> other.predecessor().map(Control.Predecessor::conversation).equals(old))
+            .anyMatch(other -> other.members().containsKey(user));
   }
 
   Optional<Summary> predecessorOf(Summary next) {

@@ -41,6 +41,7 @@ record CopyMaker(ConversationStore store, Holdings holdings) {
         ended = !roster.hasNext() && removalsFrom.isEmpty();
         if (ended && withFacts) {
           piece.addAllRulings(store.rulingsOn(id)).addAllDatings(new DatedHeads(store).allIn(id));
+          piece.setSizeAtRestore(new SizesAtRestore(store).of(id));
         }
         return (ended ? withState(piece, holdings.load(id)) : piece).build();
       }

@@ -120,6 +120,7 @@ record CopyTaker(
         .filter(proof -> Ruling.provedBy(proof, id).isAuthentic(trust))
         .forEach(proof -> store.putRuling(id, proof));
     copy.getDatingsList().forEach(dating -> new DatedHeads(store).putCopied(id, dating));
+    new SizesAtRestore(store).raise(id, copy.getSizeAtRestore());
     if (!copy.getSetAside().isEmpty()) {
       store.setAside(checked(copy.getSetAside(), id));
     }

@@ -3,6 +3,7 @@ package org.chainmail.witness;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +21,11 @@ import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Evidence;
@@ -74,6 +77,8 @@ final class PartitionOwner {
   private final Holdings holdings;
   private final CopyTaker copies;
   private final Feeds feeds;
+  private final SizesAtRestore sizes;
+  private final InstantSource clock;
 
   PartitionOwner(
       WitnessService.Surroundings around,
@@ -85,6 +90,8 @@ final class PartitionOwner {
     this.store = store;
     this.nanoTime = nanoTime;
     trust = around.trust();
+    clock = around.clock();
+    sizes = new SizesAtRestore(store);
     directory = around.directory();
     refused = around.meters().counter("chainmail.witness.refused");
     holdings = new Holdings(store, directory, around.meters().counter("chainmail.witness.forks"));
@@ -99,6 +106,7 @@ final class PartitionOwner {
     followOwnership();
     feeds.tick(nanoTime.getAsLong());
     boolean dated = datings.review();
+    dated |= directory.level().isAtLeast(Level.TWO) && sizes.begin(clock);
     return standing.review() || dated || feeds.areCopying();
   }
 
@@ -240,6 +248,7 @@ final class PartitionOwner {
                     .findAny());
     Report report = errand.getReport();
     HeldConversation held = holdings.load(Protos.conversation(report.getConversation()));
+    fixSizeIfRestored(held);
     Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
     if (known.isEmpty() && report.getReceipt().isEmpty()) {
       return Optional.empty(); // A signature for a head that has just been overtaken.
@@ -273,6 +282,15 @@ final class PartitionOwner {
       onOutOfDate.accept(held);
     }
     return news || kept ? Optional.of(held.conversation()) : Optional.empty();
+  }
+
+  /** An owner that has yet to catch up would make it too small. */
+  private void fixSizeIfRestored(HeldConversation held) {
+    ConversationId id = held.conversation();
+    Optional<RestoreNotice> notice = directory.decrees().restoreNotice(id.shard());
+    if (notice.isPresent() && standing.isCurrent(id) && sizes.fix(held, notice.get())) {
+      feeds.pass(CopyMaker.of(id).setSizeAtRestore(sizes.of(id)).build());
+    }
   }
 
   /** One under a revoked key is passed over, since the head that came with it may be good. */
@@ -421,6 +439,7 @@ final class PartitionOwner {
   private void answer(Subscribers.Subscriber to, ConversationId conversation, Errand ask) {
     storeChanged(); // Announced later, a change would replace the notice that solicits.
     HeldConversation held = holdings.load(conversation);
+    fixSizeIfRestored(held);
     seatByReceipt(held, to.user(), ask.getReceipt());
     Seating.Seat seat = held.seating().seats().get(to.user());
     Dossier.Builder dossier =
@@ -436,7 +455,7 @@ final class PartitionOwner {
     }
     if (seat != null && ask.getLosses()) {
       store.addRemovalsTo(dossier, conversation, ask.getRemovalsFrom());
-      dossier.addAllRulings(store.rulingsOn(conversation));
+      dossier.addAllRulings(store.rulingsOn(conversation)).setSizeAtRestore(sizes.of(conversation));
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
       held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.

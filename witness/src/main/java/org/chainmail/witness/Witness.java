@@ -60,6 +60,17 @@ public final class Witness implements AutoCloseable {
       Supplier<Optional<List<ListedWitness>>> listed,
       MeterRegistry meters)
       throws IOException {
+    this(config, identity, directory, listed, meters, InstantSource.system());
+  }
+
+  public Witness(
+      WitnessConfig config,
+      Identity identity,
+      DirectoryState directory,
+      Supplier<Optional<List<ListedWitness>>> listed,
+      MeterRegistry meters,
+      InstantSource clock)
+      throws IOException {
     if (identity.certificate().role() != Role.WITNESS) {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
@@ -80,7 +91,7 @@ public final class Witness implements AutoCloseable {
             listed,
             loop -> diallerOn(loop, identity, directory),
             () -> ownAddress(config),
-            InstantSource.system(),
+            clock,
             meters);
     Opened opened =
         DamagedHeads.openOrSetAside(

@@ -65,6 +65,11 @@ public final class RulingProofs {
     return Newest.of(id, store).release > 0;
   }
 
+  /** The index of the order that erases furthest, or 0. */
+  public static long furthestOrderIn(ConversationId id, DeviceStore store) {
+    return Newest.of(id, store).order;
+  }
+
   /** Empty if the device lacks the entry, or joined after it. */
   public static Optional<RosterProof> of(View view, long index, DeviceStore store) {
     return of(view, index, store, Map.of());

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.WantedRoster.Conflict;
 import org.chainmail.device.chain.WardHistory.Act;
 import org.chainmail.device.chain.WardHistory.Ending;
 import org.chainmail.device.chain.WardHistory.Moment;
@@ -58,6 +59,11 @@ final class SeatReplay {
   /** An admin's last entry about each, catch-ups aside. */
   final Map<UserId, Act> lastChoices = new HashMap<>();
 
+  /**
+   * The last change to each that {@link FormerRulers} voids, unless a later part has named them.
+   */
+  final Map<UserId, Conflict.Undated> undated = new TreeMap<>();
+
   /** Whether one without the right has put others out, and no rightful admin has acted since. */
   boolean seized;
 
@@ -98,6 +104,18 @@ final class SeatReplay {
     Map<UserId, Right> rights = new TreeMap<>();
     change.removed().forEach(user -> rights.put(user, Right.OUT));
     change.added().forEach(seat -> rights.put(seat.user(), Right.of(seat)));
+    if (step.needsAdmin()
+        && history
+            .parts()
+            .get(act.part())
+            .ending()
+            .filter(it -> it.formerRulers().voids(step.index(), step.sender()))
+            .isPresent()) {
+      rights.forEach(
+          (user, right) -> undated.put(user, new Conflict.Undated(user, right, step.sender())));
+      return;
+    }
+    undated.keySet().removeAll(rights.keySet());
     Right author = revokedEarlier.contains(step.device()) ? Right.OUT : limit(step.sender());
     if (!step.needsAdmin()) {
       rights.forEach((user, right) -> followWarranted(act, user, right));
@@ -211,13 +229,7 @@ final class SeatReplay {
   }
 
   private Moment decidedAt(Act act) {
-    RosterStep step = act.step();
-    return history.decidedAt(
-        act.part(),
-        step.index(),
-        step.warrant().orElse(null) instanceof Warrant.LostRemoval lost
-            ? Optional.of(lost.follows())
-            : step.control().catchUp());
+    return history.decidedAt(act.part(), act.step().index(), act.step().follows());
   }
 
   /**
@@ -237,11 +249,21 @@ final class SeatReplay {
     View old = ending.seam().old();
     for (Warrant.LostRemoval lost : ending.witnessed().removalsAfter(ending.seam().lastHeld())) {
       Moment at = history.decidedAt(part, lost.head().index() + 1, Optional.of(lost.follows()));
-      lost.removed().forEach(user -> putOut(user, at, part));
+      UserId sender = lost.removal().sender().subject();
+      for (UserId user : lost.removed()) {
+        if (sender.equals(user) || counts(lost.head().index() + 1, sender, ending)) {
+          putOut(user, at, part);
+        } else {
+          undated.put(user, new Conflict.Undated(user, Right.OUT, sender));
+        }
+      }
     }
     ending.putOutElsewhere().forEach(user -> putOut(user, new Moment(part, Long.MAX_VALUE), part));
     for (WitnessedLosses.Demotion lost :
         ending.witnessed().demotionsAfter(ending.seam().lastHeld())) {
+      if (lost.sender().filter(sender -> !counts(lost.index(), sender, ending)).isPresent()) {
+        continue;
+      }
       witnessedDemotions.merge(
           lost.user(),
           history.decidedAt(part, lost.index(), lost.catchUp()),
@@ -264,6 +286,14 @@ final class SeatReplay {
     revokedEarlier.addAll(old.access().revoked());
     doubtedRole = ending.doubtedRole();
     seized = false;
+  }
+
+  /** Only the witness shows the entry, so no chain shows that its sender had the right. */
+  private boolean counts(long index, UserId sender, Ending ending) {
+    FormerRulers former = ending.formerRulers();
+    return index < former.size()
+        || history.parts().getLast().view().access().isAdmin(sender)
+        || (ending.seam().old().access().isAdmin(sender) && !former.voids(index, sender));
   }
 
   private void putOut(UserId user, Moment at, int part) {

@@ -52,6 +52,9 @@ public final class WantedRoster {
 
     /** A colleague's device doubts their admission to an earlier part, and sends nothing. */
     record Doubted(UserId user) implements Conflict {}
+
+    /** An entry that {@link FormerRulers} voids would give them another right than they have. */
+    record Undated(UserId user, Right right, UserId author) implements Conflict {}
   }
 
   private final WardHistory history;
@@ -192,6 +195,9 @@ public final class WantedRoster {
                                     owed.getKey(),
                                     Right.in(newest.access(), owed.getKey()),
                                     act.step().sender()))));
+    seats.undated.values().stream()
+        .filter(it -> it.right() != Right.in(newest.access(), it.user()))
+        .forEach(conflicts::add);
     for (int part = 0; part < history.parts().size() - 1; part++) {
       doubtedIn(part).map(Conflict.Doubted::new).forEach(conflicts::add);
     }

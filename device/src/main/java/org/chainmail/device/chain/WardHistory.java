@@ -42,6 +42,7 @@ record WardHistory(List<Part> parts) {
       Seam seam,
       boolean isChosen,
       WitnessedLosses witnessed,
+      FormerRulers formerRulers,
       Cutoffs doubts,
       Optional<UserId> doubtedRole,
       List<UserId> putOutElsewhere) {}
@@ -58,10 +59,11 @@ record WardHistory(List<Part> parts) {
 
   static WardHistory upTo(View newest, DeviceStore store) {
     List<Part> parts = new ArrayList<>();
-    for (Seam seam : Seam.allBefore(newest, store).reversed()) {
-      parts.add(new Part(seam.old(), Optional.of(endingAt(seam))));
-    }
     parts.add(new Part(newest, Optional.empty()));
+    for (Seam seam : Seam.allBefore(newest, store)) {
+      FormerRulers former = FormerRulers.of(seam.old(), Lists.transform(parts, Part::view), store);
+      parts.addFirst(new Part(seam.old(), Optional.of(endingAt(seam, former))));
+    }
     return new WardHistory(parts);
   }
 
@@ -97,7 +99,7 @@ record WardHistory(List<Part> parts) {
                     new Control.CatchUp(part.id(), Math.max(decided.index, part.head().index())));
   }
 
-  private static Ending endingAt(Seam seam) {
+  private static Ending endingAt(Seam seam, FormerRulers former) {
     View old = seam.old();
     DeviceStore store = seam.store();
     // Nobody is put out on a colleague's doubt alone.
@@ -113,6 +115,7 @@ record WardHistory(List<Part> parts) {
         seam,
         known.successor().equals(Optional.of(next)),
         WitnessedLosses.of(old.id(), store),
+        former,
         doubts,
         doubts.unconfirmed().stream()
             .filter(UserId::isRole)

@@ -38,7 +38,9 @@ public record WitnessedLosses(
       new WitnessedLosses(List.of(), List.of(), 0, false, 0, false);
   private static final String NOTE = "losses/";
 
-  public record Demotion(long index, UserId user, Optional<Control.CatchUp> catchUp) {}
+  /** Release 0.4.0 did not keep the sender. */
+  public record Demotion(
+      long index, UserId user, Optional<Control.CatchUp> catchUp, Optional<UserId> sender) {}
 
   public static WitnessedLosses of(ConversationId old, DeviceStore store) {
     return store.note(NOTE + old, WitnessedLosses::read).orElse(UNASKED);
@@ -66,7 +68,13 @@ public record WitnessedLosses(
         change
             .demoted()
             .forEach(
-                user -> demoted.add(new Demotion(change.index(), user, change.change().catchUp())));
+                user ->
+                    demoted.add(
+                        new Demotion(
+                            change.index(),
+                            user,
+                            change.change().catchUp(),
+                            Optional.of(change.entry().sender().subject()))));
       }
     }
     return new WitnessedLosses(
@@ -113,23 +121,31 @@ public record WitnessedLosses(
     Encoder out = new Encoder().list(removals, Warrant::write);
     out.list(demotions, (each, o) -> each.user.write(o.u64(each.index)));
     out.u64(knownThrough).bool(complete).u64(holdIndex).bool(unanswered);
-    if (demotions.stream().anyMatch(each -> each.catchUp.isPresent())) {
-      demotions.forEach(each -> out.optional(each.catchUp, Control.CatchUp::write));
-    }
+    demotions.forEach(
+        each ->
+            out.optional(each.catchUp, Control.CatchUp::write)
+                .optional(each.sender, UserId::write));
     store.putNote(NOTE + old, out.toBytes());
   }
 
   private static WitnessedLosses read(Decoder in) {
     List<Warrant.LostRemoval> removals = in.list(d -> (Warrant.LostRemoval) Warrant.read(d));
     List<Demotion> demotions =
-        new ArrayList<>(in.list(d -> new Demotion(d.u64(), UserId.read(d), Optional.empty())));
+        new ArrayList<>(
+            in.list(
+                d -> new Demotion(d.u64(), UserId.read(d), Optional.empty(), Optional.empty())));
     long knownThrough = in.u64();
     boolean complete = in.bool();
     long holdIndex = in.hasMore() ? in.u64() : 0;
     boolean unanswered = in.hasMore() && in.bool();
     if (in.hasMore()) {
       demotions.replaceAll(
-          each -> new Demotion(each.index, each.user, in.optional(Control.CatchUp::read)));
+          each ->
+              new Demotion(
+                  each.index,
+                  each.user,
+                  in.optional(Control.CatchUp::read),
+                  in.optional(UserId::read)));
     }
     return new WitnessedLosses(
         removals, List.copyOf(demotions), knownThrough, complete, holdIndex, unanswered);

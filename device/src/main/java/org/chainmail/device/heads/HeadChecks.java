@@ -209,7 +209,11 @@ public final class HeadChecks {
         ask(next);
       } else {
         List<Ruling> rulings = examiner.rulingsIn(conversation, answer.getDossiersList());
-        then.accept(Optional.of(new Kept(List.copyOf(found.values()), rulings, partial)));
+        long size =
+            answer.getDossiersList().stream().mapToLong(Dossier::getSizeAtRestore).max().orElse(0);
+        then.accept(
+            Optional.of(
+                new Kept(List.copyOf(found.values()), rulings, partial, partial ? 0 : size)));
       }
     }
   }

@@ -10,9 +10,12 @@ import org.chainmail.protocol.Kind;
  *
  * @param isPartial whether one of its two owners was silent. That one may have confirmed more while
  *     it was cut off from the other.
+ * @param sizeAtRestore how many entries they knew of when a restore closed it, or 0 if they cannot
+ *     say
  */
-public record Kept(List<RosterChange> removals, List<Ruling> rulings, boolean isPartial) {
-  public static final Kept NOTHING = new Kept(List.of(), List.of(), false);
+public record Kept(
+    List<RosterChange> removals, List<Ruling> rulings, boolean isPartial, long sizeAtRestore) {
+  public static final Kept NOTHING = new Kept(List.of(), List.of(), false, 0);
 
   /** Without those that are {@linkplain #byHand by hand}. */
   public List<Ruling> of(Kind kind) {

@@ -12,6 +12,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.FormerRulers;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.WitnessedLosses;
@@ -124,6 +125,9 @@ final class OldChainExaminer {
             .plus(kept.removals(), old.state.view().head().index())
             .withHoldAt(kept.holdIndex());
     losses.save(id, store);
+    if (FormerRulers.onWitnessed(id, kept.sizeAtRestore(), store)) {
+      old.review();
+    }
     if (kept.isPartial() && losses.isFromOneOwner()) {
       retryLater(id);
       return;

@@ -137,6 +137,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     if (EarlierCutoffs.collect(old.state)) {
       old.review(); // A new doubt is first put to the witness.
     }
+    new UndatedOrders(store, examiner).check(old.state);
     UserId user = old.state.user();
     // A successor reads the old view from the store.
     known.sound().forEach(next -> steps.task(() -> passOn(next, user)).inNextStep());

@@ -86,6 +86,13 @@ public record RosterStep(
     return control instanceof Control.Members change ? change.warrant() : Optional.empty();
   }
 
+  /** The entry that it catches up with. Empty if it is a new decision. */
+  public Optional<Control.CatchUp> follows() {
+    return warrant().orElse(null) instanceof Warrant.LostRemoval lost
+        ? Optional.of(lost.follows())
+        : control.catchUp();
+  }
+
   /** Whether it seats or removes the user. */
   public boolean names(UserId user) {
     return control instanceof Control.Members change

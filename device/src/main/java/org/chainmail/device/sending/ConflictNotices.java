@@ -74,6 +74,16 @@ final class ConflictNotices {
           case Conflict.Unbacked(_, Right holds, UserId giver) ->
               "%s by %s before the relay was restored, and no admin now vouches for that. %s"
                   .formatted(given(holds), giver, remedy(holds));
+          case Conflict.Undated(_, Right right, UserId author) ->
+              ("%s by %s, who is no admin now, in an entry that turned up only after the relay was"
+                      + " restored. It counts only if an admin does it again.")
+                  .formatted(
+                      switch (right) {
+                        case OUT -> "removed";
+                        case MEMBER -> "made a plain member";
+                        case ADMIN -> "made an admin";
+                      },
+                      author);
           case Conflict.Doubted _ ->
               "added by a device that has since been revoked, perhaps too late. A colleague"
                   + " cannot send there until an admin removes them, or confirms them by adding them"

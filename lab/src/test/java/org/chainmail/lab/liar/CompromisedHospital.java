@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -174,6 +175,10 @@ public final class CompromisedHospital implements AutoCloseable {
 
   /** A folder name that it has not had before gives it an empty disk. */
   public void startWitness(int partition, String dataFolder) throws IOException {
+    startWitness(partition, dataFolder, InstantSource.system());
+  }
+
+  void startWitness(int partition, String dataFolder, InstantSource clock) throws IOException {
     HostAndPort address = witnessAddresses.get(partition);
     WitnessConfig config =
         new WitnessConfig(
@@ -189,7 +194,12 @@ public final class CompromisedHospital implements AutoCloseable {
     witnesses.put(
         partition,
         new Witness(
-            config, identity, authority.directory(), () -> listed, new SimpleMeterRegistry()));
+            config,
+            identity,
+            authority.directory(),
+            () -> listed,
+            new SimpleMeterRegistry(),
+            clock));
   }
 
   private List<ListedWitness> listedWitnesses() {

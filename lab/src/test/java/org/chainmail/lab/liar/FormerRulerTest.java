@@ -3,6 +3,8 @@ package org.chainmail.lab.liar;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.chainmail.client.Device;
@@ -13,7 +15,6 @@ import org.chainmail.client.Status;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Eve was an admin until the restore, and has been put out since. The relay is on her side. */
@@ -21,10 +22,15 @@ class FormerRulerTest extends RestoreStory {
   private Forger eve;
   private ConversationId next;
 
-  @BeforeEach
-  void putEveOutOfTheSuccessor() throws IOException {
+  private void putEveOutOfTheSuccessor(int witnessAgeInDays) throws IOException {
+    hospital.stopWitness(0); // Only one that has kept its disk for a while dates a restore.
+    hospital.startWitness(
+        0,
+        "aged",
+        InstantSource.offset(InstantSource.system(), Duration.ofDays(-witnessAgeInDays)));
     eve = new Forger(hospital.enrol("eve", "eve"));
     saved(in(alice).changeMembers(List.of(), List.of(new Control.Seat(eve.user(), true))));
+    eventually().until(() -> get(alice.heads().check(ward)).isPresent());
     announceRestore(alice, bob);
     say(alice, "we go on");
     next = inSuccessor(alice).id();
@@ -32,8 +38,19 @@ class FormerRulerTest extends RestoreStory {
   }
 
   @Test
+  void sheCannotHaveSomeoneRemoved() throws IOException {
+    putEveOutOfTheSuccessor(30);
+    assertThatSheCannotRemoveBob();
+  }
+
+  @Test
   @KnownIssue(failsAt = "the members of the successor")
-  void sheCannotHaveSomeoneRemoved() {
+  void norIfTheWitnessWasNewAtTheRestore() throws IOException {
+    putEveOutOfTheSuccessor(1);
+    assertThatSheCannotRemoveBob();
+  }
+
+  private void assertThatSheCannotRemoveBob() {
     Branch old = eve.post(relay.trunk(ward), new Control.Members(List.of(bob.user()), List.of()));
     relay.show(old);
     eventually().until(() -> summary(alice).head().index() == old.head());
@@ -47,8 +64,8 @@ class FormerRulerTest extends RestoreStory {
   }
 
   @Test
-  @KnownIssue(failsAt = "what a new device shows with no alarm")
   void sheCannotHaveTheOldPartErased() throws IOException {
+    putEveOutOfTheSuccessor(30);
     Branch ordered = eve.post(relay.trunk(ward), new Control.Erase(2));
     relay.show(
         Branch.empty(ward)

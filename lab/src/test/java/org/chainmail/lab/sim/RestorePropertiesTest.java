@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.client.Summary;
@@ -69,6 +70,25 @@ class RestorePropertiesTest extends DisasterWard {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void whatIsHandedBackInAnyOrderGivesTheRosterThatWasLost(long seed) {
+    loseAndHandBack(seed, this::comeBack);
+  }
+
+  /** Admins who hold different amounts then catch up at the same time. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soItDoesIfTheDevicesReturnMomentsApart(long seed) {
+    Dice dice = new World(-seed, null).dice();
+    loseAndHandBack(
+        seed,
+        device -> {
+          switchOff(device);
+          device.start();
+          beginSending(device, "I am back");
+          world.runFor(dice.millis(1, 400));
+        });
+  }
+
+  private void loseAndHandBack(long seed, Consumer<SimulatedDevice> bringBack) {
     Dice dice = new World(seed, null).dice();
     UserId busiest = dice.pick(subjects());
     List<SimulatedDevice> authors =
@@ -99,16 +119,17 @@ class RestorePropertiesTest extends DisasterWard {
       // Only one that holds more than all before it brings anything new.
       SimulatedDevice next = away.remove(dice.oneIn(4) ? dice.nextInt(away.size()) : 0);
       story.add("device %d is back".formatted(authors.indexOf(next) + 1));
-      comeBack(next);
+      bringBack.accept(next);
       if (dice.oneIn(8)) {
         story.add("another restore");
         switchOff(next);
         restore(dice.nextBoolean() ? second : relay.backUp());
         second = relay.backUp();
-        comeBack(next);
+        bringBack.accept(next);
       }
     }
     comeBack(sister);
+    world.runFor(Duration.ofSeconds(30));
 
     assertThat(rosterOn(sister)).as("after %s", story).isEqualTo(lost);
     Head settled = summaryOn(sister, newestOn(sister)).head();

@@ -1,7 +1,9 @@
 package org.chainmail.cli;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.cluster.ClusterPlan;
@@ -74,6 +76,9 @@ final class ProcessCommands {
       name = "restart",
       description = "Restart the running servers one at a time, on this release.")
   static final class Restart extends OnServer {
+    /** Nodes dial a lost witness once a second, and must have it back before the next one stops. */
+    private static final Duration REDIAL = Duration.ofSeconds(2);
+
     @Override
     public Integer call() throws IOException {
       LocalCluster cluster = dir.open();
@@ -100,6 +105,9 @@ final class ProcessCommands {
         if (problem.isPresent()) {
           tell("The rest were left running. Repeat this once " + server + " serves.");
           return Exit.PENDING;
+        }
+        if (server.kind() == Server.Kind.WITNESS && cluster.witnesses().size() > 1) {
+          Uninterruptibles.sleepUninterruptibly(REDIAL);
         }
       }
       return Exit.DONE;

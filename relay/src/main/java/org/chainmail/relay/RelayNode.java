@@ -136,7 +136,7 @@ public final class RelayNode implements AutoCloseable {
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
     parts.register(
         WebSocketServer.start(identity, config.forBrowsers(), address, handshakes, gate)::close);
-    parts.register(() -> gate.drain().join());
+
     if (config.metricsPort().isPresent()) {
       InetSocketAddress metrics = Transport.address(config.listen(), config.metricsPort().get());
       // A gateway that reaches no witness itself still serves, as long as the leaders do.
@@ -148,6 +148,7 @@ public final class RelayNode implements AutoCloseable {
                   .or(gate::whyNotReady);
       parts.register(Monitor.start(metrics, meters, whyNotReady)::close);
     }
+    parts.register(() -> gate.drain().join());
     LOG.info("Node {} listens for devices at {}", identity.name(), address);
   }
 

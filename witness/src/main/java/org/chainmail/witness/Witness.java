@@ -149,6 +149,12 @@ public final class Witness implements AutoCloseable {
     return failure.copy();
   }
 
+  /** Receipts wait for a silent witness, and Java takes a third of a second to exit. */
+  void hangUpOnNodes() {
+    server.stopListening();
+    Transport.shutDown(nodes);
+  }
+
   @Override
   public void close() {
     server.close();

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a witness until the process is stopped. Nothing is announced before it is stored, so
- * stopping needs no tidying up.
+ * stopping saves nothing.
  */
 public final class WitnessMain {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessMain.class);
@@ -59,6 +59,7 @@ public final class WitnessMain {
     mirror.bindTo(registry);
     Witness witness =
         new Witness(config, identity, mirror.directory(), mirror::listedWitnesses, registry);
+    Runtime.getRuntime().addShutdownHook(new Thread(witness::hangUpOnNodes, "shutdown"));
     if (metricsPort.isPresent()) {
       Monitor.start(
           new InetSocketAddress(config.listen().getAddress(), metricsPort.get()),

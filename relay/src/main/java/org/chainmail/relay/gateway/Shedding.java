@@ -29,6 +29,7 @@ final class Shedding {
   private static final long NANOS_A_DEVICE = 1_000_000;
 
   private static final long LONGEST_SPREAD_NANOS = 15_000_000_000L;
+  private static final long LONGEST_TAIL_NANOS = 5_000_000_000L;
 
   /** If none has left for this long, the rest have nowhere to go, or are asleep. */
   private static final long PATIENCE_NANOS = 1_500_000_000;
@@ -65,8 +66,10 @@ final class Shedding {
 
   /** Completes when all have left that will. */
   CompletableFuture<Void> empty(IntSupplier connected, EventLoop timer) {
-    long spreadNanos = Math.clamp(connected.getAsInt() * NANOS_A_DEVICE, 1, LONGEST_SPREAD_NANOS);
+    int atFirst = connected.getAsInt();
+    long spreadNanos = Math.clamp(atFirst * NANOS_A_DEVICE, 1, LONGEST_SPREAD_NANOS);
     loops.forEachSession(session -> sendOnWithin(spreadNanos, session, () -> true));
+    long latestNanos = timer.ticker().nanoTime() + spreadNanos + LONGEST_TAIL_NANOS;
     CompletableFuture<Void> emptied = new CompletableFuture<>();
     Runnable check =
         new Runnable() {
@@ -81,7 +84,8 @@ final class Shedding {
               fewest = left;
               giveUpNanos = nowNanos + Math.max(giveUpNanos - nowNanos, PATIENCE_NANOS);
             }
-            if (left == 0 || nowNanos - giveUpNanos >= 0) {
+            if (left == 0 || nowNanos - giveUpNanos >= 0 || nowNanos - latestNanos >= 0) {
+              LOG.info("Stopping: {} of {} connections did not move to other nodes", left, atFirst);
               emptied.complete(null);
             } else {
               var _ = timer.schedule(this, CHECK_NANOS, TimeUnit.NANOSECONDS);

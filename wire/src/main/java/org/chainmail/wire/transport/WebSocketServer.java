@@ -84,9 +84,13 @@ public final class WebSocketServer implements AutoCloseable {
   }
 
   /** Stops listening, drops every connection and waits, so never call it on an event loop. */
+  public void stopListening() {
+    listener.close().awaitUninterruptibly();
+  }
+
   @Override
   public void close() {
-    listener.close().awaitUninterruptibly();
+    stopListening();
     connections.close().awaitUninterruptibly();
   }
 }

@@ -83,14 +83,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder, for the cluster and the reports")
     parser.add_argument("--scale", default="0.1")
-    parser.add_argument("--peak", type=int, default=130, help="seconds at the peak rate")
+    parser.add_argument("--peak", type=int, default=170, help="seconds at the peak rate")
     parser.add_argument("--port", default="0", help="the cluster's first port")
     options = parser.parse_args()
     out: Path = options.out.resolve()
     out.mkdir(parents=True)
     cluster = out / "cluster"
     last = subprocess.check_output([ROOT / "upgrade" / "previous-release"], text=True).strip()
-    subprocess.check_call([BUILD, "build"])
+    for launcher in (last, BUILD):
+        subprocess.check_call([launcher, "tune"])  # As the manual has every host do.
 
     def operate(launcher: str, *words: str) -> None:
         subprocess.check_call([launcher, *words, f"--dir={cluster}"], stdout=sys.stderr)

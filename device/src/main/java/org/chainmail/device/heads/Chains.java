@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.chainmail.device.chain.Chain;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
@@ -83,10 +82,6 @@ public interface Chains {
 
   /** How many of the authority's revocations the device holds. */
   long revocationCount();
-
-  default Level supportedLevel() {
-    return Level.NEWEST;
-  }
 
   /** The witness's copy of the revocations from a position on, and their head. Not yet checked. */
   void revocations(long from, List<Revocation> revocations, RevocationHead head);

@@ -24,6 +24,7 @@ import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Revocation;
@@ -295,7 +296,7 @@ public final class WitnessRounds
         Post.newBuilder()
             .putAllRoles(rolesToPost())
             .setRevocationsFrom(chains.revocationCount())
-            .setSupportedLevel(chains.supportedLevel().number())
+            .setSupportedLevel(Level.NEWEST.number())
             .addAllBookmarks(reconciler.bookmarks())
             .build()
             .toByteArray());

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from typing import cast
 
 from verifier.cutoffs import Cutoffs, Step
-from verifier.entry import Entry, Members, Revoke, Vacancy
+from verifier.entry import Confirmation, Entry, Members, Revoke, Vacancy
 from verifier.identity import Revocation
 
 
@@ -49,3 +49,14 @@ class CutoffsTest(unittest.TestCase):
         for user, message, disowned in ("ada", tablet, False), ("mal", entry("mal", 1), True):
             seats = Step(4, entry("ben", 3), Members([], [(user, True)], [], []), [user], [], [])
             self.assertEqual(disowned, Cutoffs([*steps, seats]).disowns(message, 5))
+
+    def test_each_confirmation_of_an_admin_counts_once(self) -> None:
+        def confirms(position: int, serial: bytes) -> Step:
+            warrant = Confirmation(b"", "ben", cast(Revocation, SimpleNamespace(certificate_id=serial)))
+            return Step(position, entry("ben", position), Members([], [("ben", True)], [], [], warrant), [], [], [])
+
+        promotes = Step(2, entry("ada", 2), Members([], [("ben", True)], [], []), [], ["ben"], [])
+        for serial, disowned in (b"first", True), (b"second", False):
+            steps = [confirms(1, b"first"), promotes, claims(3, "cleo", stands=1, seen=1), confirms(4, serial)]
+            cutoffs = Cutoffs([*steps, adds(5, entry("ben", 5), "mal")])
+            self.assertEqual(disowned, cutoffs.disowns(entry("mal", 1), 6))

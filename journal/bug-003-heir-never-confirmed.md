@@ -11,4 +11,7 @@ It is not automatic, because a removal that was honest and merely undated must n
 
 **Cost.** A stored step of the roster names the admins whom it deposed.
 
-**Left.** If none of them is still at the hospital, nobody in the ward is known not to be the thief's choice. Only an operator's word could settle that, and there is no such command.
+**If none of them is still at the hospital,** nobody in the ward is known not to be the thief's choice, so it takes an operator's word. That is a `Confirmation`, a warrant of level 2.
+It travels in the revocation list, and any member's device posts it. Each counts once, and confirms nobody whom the heir added before. `ConfirmedHeirTest` crosses it with restores.
+
+Reading it straight from the revocation list would have needed no new entry, but cut-offs must follow from the chain alone, or an export could not be checked.

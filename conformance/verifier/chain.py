@@ -3,7 +3,7 @@
 from . import warrants
 from .encoding import ZERO, Head, Invalid, Malformed, require, tagged_hash
 from .entry import ROSTER_KINDS, Action, Departures, Entry, Epoch, Erase, Found, Hold, Kind
-from .entry import Exemption, LostRemoval, Members, Rename, Revoke, Seat, Vacancy, Warrant
+from .entry import Confirmation, Exemption, LostRemoval, Members, Rename, Revoke, Seat, Vacancy, Warrant
 from .identity import RecordsPolicy, Revocation, Role, Rota
 from .signatures import is_signed
 from .state import MAX_BASE_LAG, State
@@ -94,6 +94,8 @@ class Chain:
                 return all(each.attestation.is_from(self._authority) for each in services)
             case RecordsPolicy(attestation=attestation) | Rota(attestation=attestation):
                 return attestation.is_from(self._authority)
+            case Confirmation(word=word):
+                return self._are_authentic([word])
             case Exemption(policy):
                 return self._is_authentic_warrant(policy)
             case LostRemoval(conversation, previous, entry):

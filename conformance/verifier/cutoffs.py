@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from math import inf
 
-from .entry import Departures, Entry, LostRemoval, Members, Revoke, Vacancy
+from .entry import Confirmation, Departures, Entry, LostRemoval, Members, Revoke, Vacancy
 from .identity import RecordsPolicy
 
 
@@ -74,9 +74,14 @@ class Cutoffs:
         self._unconfirmed, self._unconfirmed_admins, self._never_confirmed = {}, set(), []
         self._ousted = set()
         heirs_in_doubt = raised = False
+        confirmations: set[bytes] = set()
         for step in steps:
             upheld = self._upholds(step)
             match step.action:
+                case Members(warrant=Confirmation(_, admin, word)):
+                    if word.certificate_id not in confirmations:
+                        self._unconfirmed_admins.discard(admin)
+                    confirmations.add(word.certificate_id)
                 case Members(warrant=Vacancy()):
                     self._unconfirmed_admins.update(step.promoted if heirs_in_doubt else [])
                 case Members() as change:

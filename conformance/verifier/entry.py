@@ -66,7 +66,14 @@ class Exemption:
     policy: RecordsPolicy
 
 
-Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
+@dataclass(frozen=True)
+class Confirmation:
+    conversation: bytes
+    admin: str
+    word: Revocation
+
+
+Warrant = Confirmation | Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
 
 # The part, and the index there, that an entry catches up with.
 Mark = tuple[bytes, int]
@@ -190,7 +197,7 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
     present = reader.many(Reader.user)
     revoked = None if reader.at_end() else _read_revocations(reader, 0)
     if not reader.at_end():
-        code = reader.number(1, 8)
+        code = reader.number(1, 9)
         if code == 7:
             return Members(removed, added, present, revoked or [], mark=_read_mark(reader))
         if not may_have_warrant:
@@ -226,6 +233,8 @@ def _read_warrant(code: int, reader: Reader) -> Warrant:
             return Vacancy(services)
         case 6:
             return Exemption(RecordsPolicy.read(reader))
+        case 8:
+            return Confirmation(reader.conversation(), reader.user(), Revocation.read(reader))
     conversation, previous = reader.conversation(), reader.head()
     entry = parse(reader.blob(), Entry.read)
     if entry.kind == Kind.MEMBERS and entry.body is not None:

@@ -1,6 +1,7 @@
 """The changes of members that need no admin."""
 
-from .entry import Departures, Exemption, LostRemoval, Members, Seat, Vacancy, Warrant
+from .encoding import encode_name, tagged_hash
+from .entry import Confirmation, Departures, Exemption, LostRemoval, Members, Seat, Vacancy, Warrant
 from .identity import RecordsPolicy, Rota
 from .state import State
 
@@ -41,6 +42,15 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
             dismissed = [charter.guest] if charter.guest and charter.guest != keeper else []
             seated = [(keeper, False)] if keeper and keeper not in members else []
             return [(dismissed, seated)] if serial > charter.policy else []
+        case Confirmation(conversation, admin, word):
+            holds = (
+                conversation == state.conversation
+                and word.subject == "@.confirmations"
+                and word.certificate_id[:24] == tagged_hash("confirmation", conversation + encode_name(admin))[:24]
+                and admin in members
+                and members[admin].admin
+            )
+            return [([], [(admin, True)])] if holds else []
         case Exemption(policy):
             dismissed = [charter.guest] if charter.guest else []
             due = (

@@ -25,6 +25,8 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Confirmation;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
@@ -452,6 +454,21 @@ public final class Authority implements AutoCloseable {
         byte[] signed = level.signedBy(issuer.signingKey()).encode();
         ledger.commit(List.of(DirectoryChange.newBuilder().addRevocations(Protos.bytes(signed))));
       }
+    }
+  }
+
+  /** The authority cannot see a ward, so it cannot check that the user is an admin there. */
+  public void confirmAdmin(ConversationId conversation, UserId admin) throws IOException {
+    synchronized (ledger) {
+      if (directory.level().isBelow(Level.TWO)) {
+        throw new AuthorityRefusal("confirming an admin needs feature level 2");
+      }
+      if (directory.staff().find(admin.name()).filter(it -> !it.left()).isEmpty()) {
+        throw new AuthorityRefusal(admin + " is not on the staff");
+      }
+      byte[] word =
+          Confirmation.issue(conversation, admin, clock.millis(), issuer.signingKey()).encode();
+      ledger.commit(List.of(DirectoryChange.newBuilder().addRevocations(Protos.bytes(word))));
     }
   }
 

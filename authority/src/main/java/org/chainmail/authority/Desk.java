@@ -14,6 +14,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
@@ -27,6 +28,7 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
+import org.chainmail.wire.authority.ConfirmAdmin;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
@@ -121,6 +123,7 @@ final class Desk {
         yield change(
             request, peer, () -> raiseLevel(new Level(request.getRaiseLevel().getLevel()), peer));
       }
+      case CONFIRM_ADMIN -> change(request, peer, () -> confirm(request.getConfirmAdmin(), peer));
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
       case HAND_OVER -> {
@@ -274,6 +277,15 @@ final class Desk {
   private AuthorityReply.Builder raiseLevel(Level level, Certificate operator) throws IOException {
     LOG.info("{} orders feature {}", operator, level);
     authority.raiseLevel(level);
+    return AuthorityReply.newBuilder().setDone(true);
+  }
+
+  private AuthorityReply.Builder confirm(ConfirmAdmin order, Certificate operator)
+      throws IOException {
+    ConversationId conversation = ConversationId.parse(order.getConversation());
+    UserId admin = new UserId(order.getUser());
+    authority.confirmAdmin(conversation, admin);
+    LOG.info("{} confirmed {} as an admin of {}", operator, admin, conversation);
     return AuthorityReply.newBuilder().setDone(true);
   }
 

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       ListCommand.class,
       RoleCommand.class,
       KeeperCommand.class,
+      ConfirmCommand.class,
       RevokeCommand.class,
       AuthorityCommands.Recover.class
     })

@@ -17,8 +17,11 @@ import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Confirmation;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
@@ -212,6 +215,20 @@ class AuthorityCommandsTest extends OperatorTest {
     operate(Exit.DONE, "revoke", "ben", "--repeated", "--leaver");
 
     assertThat(List.of(listed, leavers, unlisted)).allMatch(authority.directory()::wasHandedBack);
+  }
+
+  @Test
+  void confirmsAnAdminWhoIsOnTheStaff() {
+    UserId ada = enrol(operate(Exit.DONE, "invite", "ada")).subject();
+    ConversationId ward = new ConversationId(1, Hash.ZERO);
+
+    assertThat(operate(Exit.ERROR, "confirm", "adda", ward.toString()))
+        .contains("not on the staff");
+    assertThat(operate(Exit.ERROR, "confirm", "ada", "Ward 7")).doesNotContain("Exception");
+    operate(Exit.DONE, "confirm", "ada", ward.toString());
+
+    assertThat(authority.directory().revocations(0))
+        .anyMatch(word -> new Confirmation(ward, ada, word).matches());
   }
 
   @Test

@@ -182,6 +182,10 @@ public final class ChainRules {
           access.charter().isKeeper(sender) || (held && access.charter().restored().isPresent())
               ? null
               : Fault.NOT_THE_KEEPER;
+      case Control.Members change
+          when change.warrant().orElse(null) instanceof Confirmation it
+              && !it.conversation().equals(entry.header().conversation()) ->
+          Fault.UNWARRANTED;
       case Control.Members change -> membersFault(access, sender, change);
       case Control.Epoch epoch when epoch.closings() != access.closings() -> Fault.STALE_EPOCH;
       case Control.Epoch epoch ->

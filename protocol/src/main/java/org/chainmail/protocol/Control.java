@@ -45,6 +45,8 @@ public sealed interface Control {
   /** The lowest at which it may be written. */
   default Level level() {
     return catchUp().isPresent()
+            || (this instanceof Members change
+                && change.warrant.orElse(null) instanceof Confirmation)
             || (this instanceof Revoke revoke && revoke.earlier.isPresent())
             || (this instanceof Found found && !found.seniority().isEmpty())
         ? Level.TWO

@@ -12,6 +12,7 @@ public sealed interface Warrant
         Warrant.Vacancy,
         Warrant.LostRemoval,
         Warrant.Exemption,
+        Confirmation,
         RecordsPolicy,
         Rota {
   /** The lists of the change are all that it judges. */
@@ -35,6 +36,7 @@ public sealed interface Warrant
       case 4 -> Rota.read(in);
       case 5 -> Vacancy.readWithServices(in);
       case 6 -> new Exemption(RecordsPolicy.read(in));
+      case 8 -> Confirmation.read(in);
       default -> throw in.malformed("has a warrant of an unknown kind");
     };
   }

@@ -48,6 +48,7 @@ final class RuleCases {
     rules.erasure();
     rules.departures();
     rules.heirs();
+    rules.confirmations();
     rules.rotas();
     rules.renaming();
     rules.records();
@@ -442,6 +443,39 @@ final class RuleCases {
 
   private static Control.Members dropping(Revocation departure) {
     return new Warrant.Departures(List.of(departure)).change();
+  }
+
+  private void confirmations() {
+    ConversationId here = ward().id();
+    ConversationId elsewhere = new ConversationId(0, Hash.ZERO);
+    valid(
+        "a member posts an admin's confirmation", ward(), confirming(here, here, ALICE, AUTHORITY));
+    broken(
+        "a confirmation of no admin",
+        Fault.UNWARRANTED,
+        ward(),
+        confirming(here, here, BOB, AUTHORITY));
+    broken(
+        "a confirmation in another ward",
+        Fault.UNWARRANTED,
+        ward(),
+        confirming(elsewhere, elsewhere, ALICE, AUTHORITY));
+    broken(
+        "a confirmation with another ward's word",
+        Fault.UNWARRANTED,
+        ward(),
+        confirming(here, elsewhere, ALICE, AUTHORITY));
+    broken(
+        "a forged confirmation",
+        Fault.BAD_SIGNATURE,
+        ward(),
+        confirming(here, here, ALICE, BOB.key()));
+  }
+
+  private static Function<TestChain, Draft> confirming(
+      ConversationId named, ConversationId signedFor, Signer admin, SigningKey issuer) {
+    Revocation word = Confirmation.issue(signedFor, Cast.user(admin), 1, issuer);
+    return c -> c.control(BOB, new Confirmation(named, Cast.user(admin), word).change());
   }
 
   private void heirs() {

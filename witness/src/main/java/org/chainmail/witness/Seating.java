@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -188,6 +189,8 @@ final class Seating {
                   .allMatch(
                       seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
               && removesOnlyKeepers(change, stored);
+      // It changes no seat, so it must not give one either.
+      case Confirmation _ -> false;
       case Warrant.Exemption _ -> added.isEmpty() && removesOnlyKeepers(change, stored);
       case Rota rota ->
           change.added().stream()

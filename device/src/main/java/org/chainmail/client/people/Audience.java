@@ -108,7 +108,7 @@ public record Audience(
             names ->
                 sentences.add(
                     names
-                        + " been added only by a revoked device, and will get nothing new unless an admin adds them again."));
+                        + " been added only by a revoked device, and will get nothing new unless an admin adds them again. If that does not help, IT must confirm that admin."));
     if (leaderless) {
       sentences.add("No admin has a device, so nobody can add or remove members until one enrols.");
     }

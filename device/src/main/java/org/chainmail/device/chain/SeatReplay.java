@@ -12,6 +12,7 @@ import org.chainmail.device.chain.WardHistory.Act;
 import org.chainmail.device.chain.WardHistory.Ending;
 import org.chainmail.device.chain.WardHistory.Moment;
 import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
@@ -139,6 +140,7 @@ final class SeatReplay {
       case Warrant.Vacancy _ when seized || limit(user) == Right.OUT ->
           ceilings.merge(user, Right.MEMBER, Right::atMost);
       case Warrant.Vacancy _ -> impose(act, user, right);
+      case Confirmation _ -> {} // It decides no seat, so it must not outrank a lost demotion.
       // The seat is the authority's gift, and would be given again after every removal.
       case Rota rota when right != Right.OUT -> {
         if (limit(rota.role()) != Right.OUT && doubtedRole.isEmpty()) {

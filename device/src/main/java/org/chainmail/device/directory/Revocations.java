@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Encoder;
@@ -212,6 +213,10 @@ public final class Revocations {
   /** Not counting departures. */
   public int countOf(UserId subject) {
     return byUser.get(subject).size();
+  }
+
+  public List<Revocation> confirmations() {
+    return List.copyOf(byUser.get(Confirmation.SUBJECT));
   }
 
   public int departureCount() {

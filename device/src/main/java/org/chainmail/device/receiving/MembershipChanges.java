@@ -11,6 +11,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -109,6 +110,7 @@ public final class MembershipChanges {
           switch (change.warrant().orElse(null)) {
             case null -> change.settlesAReturn() ? null : Cause.CHOSEN;
             case Warrant.Departures _ -> Cause.DEPARTURE;
+            case Confirmation _ -> null;
             case Warrant.Vacancy _ -> Cause.VACANCY;
             case RecordsPolicy _ -> Cause.RECORDS_POLICY;
             case Warrant.Exemption _ -> Cause.EXEMPTION;

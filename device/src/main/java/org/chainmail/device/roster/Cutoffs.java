@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -212,7 +213,15 @@ public final class Cutoffs {
     ousted.clear();
     heirsInDoubt = false;
     boolean raised = false;
+    Set<Hash> confirmations = new HashSet<>(0);
     for (RosterStep step : steps) {
+      if (step.warrant().orElse(null) instanceof Confirmation given) {
+        // It is the operator's word, whoever posts it.
+        if (confirmations.add(given.word().certificate())) {
+          unconfirmedAdmins.remove(given.admin());
+        }
+        continue;
+      }
       // Any member may seat the records keeper, so an admin's rights have no part in that.
       boolean seatsKeeper = step.warrant().orElse(null) instanceof RecordsPolicy;
       boolean reinstates = reinstates(step);

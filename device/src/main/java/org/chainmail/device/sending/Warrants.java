@@ -20,6 +20,7 @@ import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
@@ -77,6 +78,7 @@ public record Warrants(
         .or(() -> departures(state))
         .map(Warrants::atOnce)
         .or(() -> vacancy(state, devices, catchUps.wanted))
+        .or(() -> confirmation(state).map(Warrants::atOnce))
         .or(() -> catchUps.awaitsAdmin() ? Optional.of(Optional::empty) : Optional.empty())
         .or(() -> catchUps.cut().or(catchUps::restatement).map(Warrants::atOnce))
         .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce))
@@ -188,6 +190,28 @@ public record Warrants(
         () ->
             Optional.ofNullable(devices.of(ImmutableSet.copyOf(heirs)))
                 .map(found -> vacancy.change(firstWithDevice(heirs, found))));
+  }
+
+  private Optional<Control> confirmation(ConversationState state) {
+    Access access = state.view().access();
+    return revocations.confirmations().stream()
+        .flatMap(
+            word ->
+                access.members().keySet().stream()
+                    .filter(access::isAdmin)
+                    .map(admin -> new Confirmation(state.id(), admin, word)))
+        .filter(it -> it.matches() && !isPosted(it, state))
+        .findFirst()
+        .map(Confirmation::change);
+  }
+
+  private static boolean isPosted(Confirmation due, ConversationState state) {
+    return state.roster().steps().stream()
+        .flatMap(step -> step.warrant().stream())
+        .anyMatch(
+            it ->
+                it instanceof Confirmation posted
+                    && posted.word().certificate().equals(due.word().certificate()));
   }
 
   private static UserId firstWithDevice(List<UserId> heirs, List<Certificate> devices) {

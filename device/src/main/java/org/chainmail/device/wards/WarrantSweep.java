@@ -19,7 +19,9 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
   @Override
   public long version() {
     long policy = warrants.decrees().policy().map(RecordsPolicy::serial).orElse(0L);
-    return (policy << 32) + warrants.revocations().departureCount();
+    return (policy << 32)
+        + warrants.revocations().departureCount()
+        + warrants.revocations().confirmations().size();
   }
 
   @Override

@@ -85,6 +85,9 @@ final class Thief {
     site.world().runFor(Duration.ofMillis(2));
     heir.post(next, List.of(seating(OUTSIDER)));
     site.world().runFor(TO_LAND);
+    if (dice.pick(List.of(true, false))) { // That must not let in whomever the heir added before.
+      site.authority().confirmAdmin(ward.conversation(), accomplice.certificate().subject());
+    }
   }
 
   private ModifiedDevice connect(Signer signer) {

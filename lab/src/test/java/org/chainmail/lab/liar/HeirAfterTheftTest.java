@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.chainmail.client.Device;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,11 +52,22 @@ class HeirAfterTheftTest extends Story {
   }
 
   @Test
-  @KnownIssue(failsAt = "members who get no key")
-  void theHeirCanAddSomeoneThoughSheNeverComesBack() throws IOException {
-    saved(in(bob).add(hospital.device("carol").user()));
+  void theHeirCanAddSomeoneThoughSheNeverComesBackOnceAnOperatorConfirmsHim() throws IOException {
+    UserId mallory = hospital.device("mallory").user();
+    saved(in(bob).add(mallory));
+    Device carol = hospital.device("carol");
 
-    assertThat(summary(bob).unconfirmed()).as("members who get no key").isEmpty();
+    hospital.authority().confirmAdmin(ward, bob.user());
+    Hash word = lastWord().certificate();
+    eventually().until(() -> get(bob.audit()).revoked().test(word));
+    saved(in(bob).add(carol.user()));
+
+    assertThat(summary(bob).unconfirmed()).as("members who get no key").containsExactly(mallory);
+    awaitTexts(carol, "good morning");
+  }
+
+  private Revocation lastWord() {
+    return hospital.authority().directory().revocations(0).getLast();
   }
 
   private void makeAdmin(Device admin, UserId user) {

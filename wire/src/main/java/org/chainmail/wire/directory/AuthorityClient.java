@@ -19,6 +19,7 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
@@ -34,6 +35,7 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
+import org.chainmail.wire.authority.ConfirmAdmin;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.GetLevels;
 import org.chainmail.wire.authority.ListRole;
@@ -232,6 +234,16 @@ public final class AuthorityClient implements AutoCloseable {
         AuthorityRequest.newBuilder()
             .setRaiseLevel(
                 RaiseLevel.newBuilder().setLevel(level.number()).setMostShutOut(mostShutOut)));
+  }
+
+  /** Vouches for an admin whom a thief may have chosen. */
+  public void confirmAdmin(ConversationId conversation, UserId admin) throws IOException {
+    ask(
+        AuthorityRequest.newBuilder()
+            .setConfirmAdmin(
+                ConfirmAdmin.newBuilder()
+                    .setConversation(conversation.toString())
+                    .setUser(admin.name())));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

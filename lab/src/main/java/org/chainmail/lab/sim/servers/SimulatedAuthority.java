@@ -23,6 +23,8 @@ import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Confirmation;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
@@ -154,6 +156,15 @@ public final class SimulatedAuthority {
   /** Tells nobody. */
   public Revocation sign(Level level) {
     return level.signedBy(key);
+  }
+
+  /** Does nothing at level 1, where the real one refuses. */
+  public void confirmAdmin(ConversationId conversation, UserId admin) {
+    if (directory.level().isAtLeast(Level.TWO)) {
+      Revocation word =
+          Confirmation.issue(conversation, admin, directory.revocations(0).size(), key);
+      publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(word.encode())));
+    }
   }
 
   public void listRole(UserId role, List<UserId> people, int patienceSeconds) {

@@ -37,12 +37,12 @@ enum Sabotage {
       case RECEIPT_BEFORE_COMMIT -> {
         rewrite(classes, "org.chainmail.consensus.RaftCluster", "start", makeMachinesEager());
         // Its machine runs ahead of its log, and the witness would have the shard closed for that.
-        rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
+        ignoreTheWitness(classes);
       }
       case RETURNING_REPLICA_RULE_OFF -> {
         rewrite(classes, "org.chainmail.consensus.replica.ReturnRule", "allAnswered", answer(true));
         // A leader that had time to lodge its position with the witness would get the shard closed.
-        rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
+        ignoreTheWitness(classes);
       }
       case DEDUPLICATION_OFF -> {
         rewrite(classes, "org.chainmail.protocol.ChainRules", "headerFault", allowRepeatedSeqs());
@@ -53,6 +53,11 @@ enum Sabotage {
       }
     }
     return Rig.LIGHT.withClassPathPrefix(classes);
+  }
+
+  private static void ignoreTheWitness(Path classes) throws IOException {
+    rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
+    rewrite(classes, "org.chainmail.consensus.replica.Clearance", "refutes", answer(false));
   }
 
   private static CodeTransform allowRepeatedSeqs() {

@@ -14,13 +14,15 @@ import org.junit.jupiter.api.Test;
 class AddedWitnessTest extends DisasterWard {
   private List<Long> backup;
   private SimulatedWitness first;
+  private SimulatedWitness added;
 
   @BeforeEach
   void removeTheNurseUnderOneWitness() {
     assertThat(site.witnesses()).hasSize(2);
     site.witnesses().forEach(witness -> witness.machine().kill());
     site.witnesses().forEach(witness -> witness.machine().disk().wipe());
-    first = site.ownersOf(ward).getLast();
+    first = site.witnesses().get(1 - ward.shard() % 2);
+    added = site.witnesses().get(ward.shard() % 2);
     runWith(List.of(first));
     backup = relay.backUp();
     suspend(doctor, nurse);
@@ -49,7 +51,7 @@ class AddedWitnessTest extends DisasterWard {
     suspend(sister);
     runWith(site.witnesses());
     first.machine().kill();
-    runWith(List.of(site.ownersOf(ward).getFirst()));
+    runWith(List.of(added));
 
     assertTheRemovalOutlastsARestore();
   }
@@ -57,7 +59,7 @@ class AddedWitnessTest extends DisasterWard {
   @Test
   void oneThatIsReplacedInOneStepHandsOverAndThenSaysSo() {
     suspend(sister);
-    runWith(site.witnesses().stream().filter(it -> !it.equals(first)).toList());
+    runWith(List.of(added));
     assertThat(first.whyNotReady().orElseThrow()).contains("nothing left to hand over");
     first.machine().kill();
 

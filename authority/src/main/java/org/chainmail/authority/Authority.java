@@ -33,6 +33,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -374,7 +375,9 @@ public final class Authority implements AutoCloseable {
   /** For a certificate that was signed in a part of the directory which has been lost. */
   void revokeUnlisted(UserId subject, Hash id, boolean repeated) throws IOException {
     synchronized (ledger) {
-      if (ledger.devices.knows(id)) {
+      if (subject.equals(RootKey.SUBJECT)) {
+        nameRoot(new RootKey(id));
+      } else if (ledger.devices.knows(id)) {
         var _ = revoke(subject, id, repeated);
       } else if (!directory.isRevoked(id)) {
         ledger.commit(
@@ -469,6 +472,20 @@ public final class Authority implements AutoCloseable {
       byte[] word =
           Confirmation.issue(conversation, admin, clock.millis(), issuer.signingKey()).encode();
       ledger.commit(List.of(DirectoryChange.newBuilder().addRevocations(Protos.bytes(word))));
+    }
+  }
+
+  /** Once only. Repeating it changes nothing. */
+  public void nameRoot(RootKey root) throws IOException {
+    synchronized (ledger) {
+      Optional<RootKey> named = RootKey.firstIn(directory.revocations(0));
+      if (named.isEmpty()) {
+        byte[] signed = root.signedBy(issuer.signingKey()).encode();
+        ledger.commit(List.of(DirectoryChange.newBuilder().addRevocations(Protos.bytes(signed))));
+        LOG.info("The root key is {}", root);
+      } else if (!named.get().equals(root)) {
+        throw new AuthorityRefusal("the root key is " + named.get() + ", and cannot be replaced");
+      }
     }
   }
 

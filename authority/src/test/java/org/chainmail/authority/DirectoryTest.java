@@ -29,6 +29,7 @@ import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -312,6 +313,24 @@ class DirectoryTest {
         assertThat(reopened.directory().devices(ALICE)).containsExactly(first);
       }
     }
+  }
+
+  @Test
+  void aMirrorPinsTheFirstRootThatItSeesForGood() throws Exception {
+    RootKey root = new RootKey(Hash.digest(new byte[] {1}));
+    Path pin = nodeFile().resolveSibling("pinned-root");
+    hospital.authority.nameRoot(root);
+    followingMirror().close();
+    assertThat(pin).hasContent(root.toString());
+
+    Files.delete(pin); // As release 0.4.0 leaves its folder.
+    followingMirror().close();
+    assertThat(pin).hasContent(root.toString());
+
+    Files.writeString(pin, Hash.ZERO.toString());
+    Files.delete(nodeFile());
+    followingMirror().close();
+    assertThat(pin).hasContent(Hash.ZERO.toString());
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityMain;
 import org.chainmail.client.AccountKey;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.QueuedLog;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Parameters;
       ListCommand.class,
       RoleCommand.class,
       KeeperCommand.class,
+      RootCommand.class,
       ConfirmCommand.class,
       RevokeCommand.class,
       AuthorityCommands.Recover.class
@@ -95,11 +97,23 @@ final class AuthorityCommands {
 
   @Command(name = "create", description = "Make a new authority's keys, and its first operator.")
   static final class Create extends Offline {
+    @Option(
+        names = "--root-out",
+        paramLabel = "FILE",
+        description = "Where to put the offline root key. Default: with the operator's identity.")
+    @Nullable Path rootOut;
+
     @Override
     Authority open(Path keyFile) throws IOException {
+      Path rootFile = rootOut == null ? out.resolve("root-key") : rootOut;
+      RootKey root = RootCommand.keyIn(rootFile);
       // A key that is kept apart is plain, to be handed to a store of secrets.
-      return Authority.create(
-          folder, keyFile, key == null ? AccountKey.ofThisAccount() : KeyCover.NONE);
+      Authority created =
+          Authority.create(
+              folder, keyFile, key == null ? AccountKey.ofThisAccount() : KeyCover.NONE);
+      created.nameRoot(root);
+      tell(RootCommand.advice(rootFile));
+      return created;
     }
   }
 

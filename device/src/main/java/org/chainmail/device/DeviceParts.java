@@ -29,6 +29,7 @@ import org.chainmail.device.directory.LostRevocations;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.directory.RootPin;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.KnownWitnesses;
 import org.chainmail.device.history.Foreground;
@@ -119,6 +120,7 @@ final class DeviceParts {
     wardParts = new WardParts(decrees, store);
     Warrants warrants = new Warrants(revocations, decrees, clock, nodes, directory);
     background = new BackgroundWork(this, warrants);
+    revocations.onLearned(new RootPin(revocations, store)::onLearned);
     revocations.onLearned(background::sweep);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     decrees.onLost(() -> lostRevocations.get().onDecreesLost());

@@ -10,6 +10,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
@@ -139,5 +140,21 @@ class RevocationsTest {
 
     assertThat(restarted.isRevoked(list.getLast().certificate())).isTrue();
     assertThat(restarted.isCurrent(0)).isFalse();
+  }
+
+  @Test
+  void theFirstRootStaysPinnedThoughAThiefsListPutsAnotherFirst() {
+    RootKey first = new RootKey(new Hash(1, 1, 1, 1));
+    RootKey thiefs = new RootKey(new Hash(2, 2, 2, 2));
+    known.onLearned(new RootPin(known, store)::onLearned);
+    serve(List.of(first.signedBy(authority)), 0);
+    serve(List.of(thiefs.signedBy(authority), list.getFirst()), 1_000);
+
+    Revocations restarted = new Revocations(trust, store, clock);
+    restarted.load();
+    new RootPin(restarted, store).onLearned();
+
+    assertThat(RootKey.firstIn(restarted.since(0))).contains(thiefs);
+    assertThat(RootPin.in(store)).contains(first);
   }
 }

@@ -134,6 +134,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
       throws IOException {
     DirectoryMirror mirror = new DirectoryMirror(identity, folder, authority, onRevoked);
     mirror.loadHead();
+    PinnedRoot.keepFirst(folder, mirror.directory.revocations(0));
     mirror.witnesses.load();
     mirror.follower.start();
     return mirror;
@@ -322,6 +323,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     List<Revocation> revoked = new ArrayList<>();
     changes.forEach(change -> revoked.addAll(filling.apply(change)));
     try {
+      PinnedRoot.keepFirst(folder, revoked);
       if (!feed.getRevocationHead().isEmpty()) {
         byte[] head = feed.getRevocationHead().toByteArray();
         adopt(head);

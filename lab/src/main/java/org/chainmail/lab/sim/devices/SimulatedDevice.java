@@ -27,6 +27,7 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
 import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.directory.RootPin;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.chaos.devices.Texts;
@@ -45,6 +46,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Append;
@@ -229,6 +231,10 @@ public final class SimulatedDevice implements Program {
   /** Looks into the store, which tells the device nothing. */
   public Set<Hash> knownRevocations() {
     return Revocations.certificatesIn(Objects.requireNonNull(host).store());
+  }
+
+  public Optional<RootKey> pinnedRoot() {
+    return RootPin.in(Objects.requireNonNull(host).store());
   }
 
   /** How many requests, other than pings, it has ever sent to the relay. */

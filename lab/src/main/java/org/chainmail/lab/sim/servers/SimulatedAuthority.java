@@ -34,6 +34,7 @@ import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.SignIn;
 import org.chainmail.protocol.SignatureCheck;
@@ -137,6 +138,10 @@ public final class SimulatedAuthority {
   /** As it stands at the authority, which no server lags behind for long. */
   public DirectoryState directory() {
     return directory;
+  }
+
+  public void nameRoot(RootKey root) {
+    publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(root.signedBy(key).encode())));
   }
 
   public void raiseLevel(Level level) {

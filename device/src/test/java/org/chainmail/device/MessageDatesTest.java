@@ -79,6 +79,26 @@ class MessageDatesTest {
     assertDated("gave 5 mg just now", written);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-50, 0", "50, 0", "0, 50", "0, -50"})
+  void messagesFromBeforeAndAfterTheClockWasSetWhileOffKeepTheirDates(int minutesBefore, int minutesAfter) {
+    ward.authorityAnswers = true;
+    setClockAndCheckIt(minutesBefore);
+    doctor.cutOff();
+    long first = write("gave 5 mg");
+
+    doctor.clockAhead = Duration.ofMinutes(minutesAfter);
+    doctor.open();
+    ward.pass(Duration.ofMinutes(1));
+    long second = write("gave 2 mg");
+    doctor.open();
+    doctor.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+
+    assertDated("gave 5 mg", first);
+    assertDated("gave 2 mg", second);
+  }
+
   private void setClockAndCheckIt(int minutesAhead) {
     doctor.clockAhead = Duration.ofMinutes(minutesAhead);
     doctor.open();

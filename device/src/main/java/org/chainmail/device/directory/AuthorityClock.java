@@ -104,6 +104,9 @@ public final class AuthorityClock implements Revocations.Clock {
     settingMillis = OptionalLong.of(setting);
     if (Math.abs(jump) > NEGLIGIBLE_MILLIS) {
       checked = false;
+      // A question that is already out may have had its wait, and its answer will serve.
+      hasWaited &= asking;
+      askAtMillis = steps.nowMillis();
       if (Math.abs(jump - lagMillis) <= NEGLIGIBLE_MILLIS) {
         setLag(0);
       }
@@ -136,9 +139,10 @@ public final class AuthorityClock implements Revocations.Clock {
 
   /**
    * Whether a message should wait for its date, since the clock disagrees with the newest head. A
-   * command would otherwise end before it learnt the time. Only the first answer is awaited.
+   * command would otherwise end before it learnt the time. Only the first answer since the start, or since the clock last jumped, is awaited.
    */
   boolean awaitsFirstAnswer(long signedAtMillis) {
+    followSettings();
     if (!hasWaited && Math.abs(now().hospitalMillis() - signedAtMillis) > SUSPICIOUS_AGE_MILLIS) {
       doubt();
     }

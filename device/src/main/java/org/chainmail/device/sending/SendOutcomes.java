@@ -99,7 +99,7 @@ final class SendOutcomes {
   long dateOf(Outgoing send) {
     return send.writtenAtMillis()
         - (isInherited(send)
-            ? clock.now().errorMillis()
+            ? ClockErrors.at(send.id(), store).orElseGet(() -> clock.now().errorMillis())
             : clock.errorAt(tickets.get(send.id()).getFirst().clock));
   }
 
@@ -115,11 +115,13 @@ final class SendOutcomes {
       return;
     }
     state.steps().afterCommit(() -> watcher.onQueued(state.id()));
-    tickets.put(id, new Ticket(watcher, send == null, clock.read()));
+    AuthorityClock.Reading reading = clock.read();
+    tickets.put(id, new Ticket(watcher, send == null, reading));
     if (send != null) {
       report(send);
       return;
     }
+    ClockErrors.onWriting(reading.errorMillis().stream().boxed().findAny(), store);
     long now = state.steps().wallMillis();
     send =
         new Outgoing(

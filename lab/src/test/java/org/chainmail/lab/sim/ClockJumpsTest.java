@@ -21,7 +21,6 @@ class ClockJumpsTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the date after the second jump")
   void soIsItIfThatHasHappenedBefore() {
     site.openDesk();
     doctor.machine().shiftClock(HOUR);

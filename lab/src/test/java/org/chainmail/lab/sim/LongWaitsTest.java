@@ -42,7 +42,6 @@ class LongWaitsTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the date of what waited")
   void aMessageKeepsItsDateIfTheClockIsSetWhileItsDeviceIsOff() {
     long hour = Duration.ofHours(1).toMillis();
     doctor.machine().shiftClock(-hour);

@@ -10,7 +10,7 @@
 
 **Test.** `SetbacksTest.aRemarkOutlastsTheVoidOfAMessageThatItTravelledWith`.
 
-**What was weighed, or went wrong.** The other half is open: a message that was saved in time, while its device was off until after the expiry, is marked as expired. A receipt bears no time, so that device cannot tell it from one that a paused node saved late. Dropping the mark would hide the late one. A time from the relay would not settle it: a leader knows when it proposed an entry, not when a majority saved it, and a lying relay could use it to hide its own delay. The page, `read`, transcripts and `audit` no longer say that the message went late, only that it may have
-(`OverruledTest.nobodyIsToldForAFactThatItWentLate`, which failed first). `aMessageThatWasSavedInTimeWhileItsDeviceWasOffHasNoMark` is expected to fail, and replaces a script on real processes that showed the bug only at times.
+**What was weighed, or went wrong.** The other half stayed open until [0.5.0](dates-in-doubt.md): a message that was saved in time, while its device was off until after the expiry, is marked as expired. A receipt bears no time, so that device cannot tell it from one that a paused node saved late. Dropping the mark would hide the late one. A time from the relay would not settle it: a leader knows when it proposed an entry, not when a majority saved it, and a lying relay could use it to hide its own delay. The page, `read`, transcripts and `audit` no longer say that the message went late, only that it may have
+(`OverruledTest.nobodyIsToldForAFactThatItWentLate`, which failed first). `aMessageThatWasSavedInTimeWhileItsDeviceWasOffHasNoMark` was expected to fail, and replaced a script on real processes that showed the bug only at times.
 
 **Cost.** None.

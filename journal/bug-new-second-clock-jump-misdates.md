@@ -6,6 +6,8 @@
 
 **Cause, by reading.** A message waits only for the first answer since the device started (`AuthorityClock.awaitsFirstAnswer`).
 
-**Not fixed.** No fix was tried, for lack of time. Waiting again after each jump should do, but waking from sleep looks like a jump, so a send could then wait 2 s for an authority that is down.
+**Fix.** It waits again after each jump.
 
-**Test.** `ClockJumpsTest.soIsItIfThatHasHappenedBefore`, a known issue. The case with one jump passes.
+**Cost.** Waking from sleep looks like a jump, so a send can then wait 2 s for an authority that is down.
+
+**Test.** `ClockJumpsTest.soIsItIfThatHasHappenedBefore`.

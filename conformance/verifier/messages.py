@@ -62,7 +62,8 @@ def read_letter(reader: Reader) -> tuple[str, bytes]:
         spans = reader.many(lambda span: (span.u64(), span.u64()))
         edges = [edge for first, last in spans for edge in (first, last + 1)]
         if not reader.at_end():
-            reader.expect(b"\x01")
+            if reader.take(1)[0] not in (1, 2, 3):
+                raise Malformed("the letter's flags are unknown")
         elif not spans:
             raise Malformed("an empty list of skipped spans must be left out")
         if len(spans) > _MOST_SPANS or edges != sorted(set(edges)) or max(edges, default=0) > seen + 1:

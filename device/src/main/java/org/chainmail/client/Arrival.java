@@ -9,7 +9,7 @@ import java.time.Duration;
  *     so that a delay cannot be put down to that device
  */
 public record Arrival(long atMillis, boolean awaited) {
-  private static final long TOLERANCE_MILLIS = Duration.ofMinutes(2).toMillis();
+  public static final long TOLERANCE_MILLIS = Duration.ofMinutes(2).toMillis();
 
   /** Whether a time of writing is close enough to be believed. */
   public boolean bearsOut(long writtenAtMillis) {

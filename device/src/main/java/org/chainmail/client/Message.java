@@ -19,6 +19,7 @@ import org.chainmail.protocol.UserId;
  *     from someone whom only such a device admitted. Nobody should act on it. Members can settle
  *     this otherwise later, which changes the conversation
  * @param arrival when it reached this device, unless that bears out its time of writing
+ * @param cameAtOnce whether this device is sure that it had it within two minutes of that time
  * @param overtakenBy a message that its author wrote later on another device, and that landed first
  * @param completion its content with what it keeps from versions that its device did not know of
  */
@@ -34,6 +35,7 @@ public record Message(
     boolean miscorrects,
     boolean disowned,
     Optional<Arrival> arrival,
+    boolean cameAtOnce,
     OptionalLong overtakenBy,
     Optional<Content> completion)
     implements Item {
@@ -95,6 +97,7 @@ public record Message(
         miscorrects,
         disowned,
         arrival,
+        false,
         OptionalLong.empty(),
         Optional.empty());
   }
@@ -132,6 +135,7 @@ public record Message(
         miscorrects,
         disowned,
         arrival,
+        cameAtOnce,
         overtakenBy,
         Optional.of(content));
   }

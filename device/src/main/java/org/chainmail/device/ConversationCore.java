@@ -1,5 +1,7 @@
 package org.chainmail.device;
 
+import org.chainmail.client.content.ExpiryRemarks;
+import org.chainmail.protocol.Level;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -350,7 +352,14 @@ public final class ConversationCore {
       dismiss(message.id());
       return false;
     }
-    remark(cited, SendWatcher.NONE);
+    Content remark = Content.of("").citing(cited);
+    Outgoing send = parts.store.outgoing(message.id());
+    if (send != null
+        && message.stop() == Refusal.EXPIRED
+        && parts.revocations.level().isAtLeast(Level.TWO)) {
+      remark = ExpiryRemarks.allowing(Math.max(0, send.expiresAtMillis() - send.writtenAtMillis()), remark);
+    }
+    remark(remark, SendWatcher.NONE);
     return true;
   }
 
@@ -363,11 +372,15 @@ public final class ConversationCore {
                 || why == Refusal.SUPERSEDED));
   }
 
-  /** A remark is as true after an outage as before it, so it waits for longer than a message. */
   public void remark(Citation cited, SendWatcher watcher) {
+    remark(Content.of("").citing(cited), watcher);
+  }
+
+  /** A remark is as true after an outage as before it, so it waits for longer than a message. */
+  private void remark(Content remark, SendWatcher watcher) {
     send(
-        Content.of("").citing(cited).toPayload(),
-        SendOptions.DEFAULT.withId(cited.remarkId()).withExpiry(RecentMessages.SHIFT),
+        remark.toPayload(),
+        SendOptions.DEFAULT.withId(remark.cites().orElseThrow().remarkId()).withExpiry(RecentMessages.SHIFT),
         watcher);
   }
 

@@ -72,6 +72,8 @@ public sealed interface Caution {
     }
     if (message.timing() != Message.Timing.ON_TIME) {
       all.add(new Untimely(message.atMillis(), message.arrivedAtMillis()));
+    } else if (message.letter().filter(Letter::dateUnchecked).isPresent() && !message.cameAtOnce()) {
+      all.add(Plain.DATE_UNCHECKED);
     }
     Acknowledgements answers = annotations.acknowledgementsOf(message);
     if (answers.expected() > 0) {
@@ -101,6 +103,10 @@ public sealed interface Caution {
     RETURNED_LATE(
         "came back late after the restore: later messages may have been written without it",
         "This was missing for a while after the restore. Later messages may have been written without it.",
+        null),
+    DATE_UNCHECKED(
+        "its date is unchecked: it may have been written earlier",
+        "Its time is unchecked. It was written earlier, if its sender's clock was fast.",
         null),
     OVERSTATED("claims to have read more than it had"),
     FEED("feed"),

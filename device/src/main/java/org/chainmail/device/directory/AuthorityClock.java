@@ -149,6 +149,11 @@ public final class AuthorityClock implements Revocations.Clock {
     return asking && !hasWaited;
   }
 
+  /** Whether nothing has borne the clock out since it was last set, not even the newest head. */
+  public boolean mayBeFast(long signedAtMillis) {
+    return now().hospitalMillis() - signedAtMillis > SUSPICIOUS_AGE_MILLIS && !checked;
+  }
+
   private void endWait() {
     hasWaited = true;
     patience.cancel();

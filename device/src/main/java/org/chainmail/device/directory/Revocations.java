@@ -110,7 +110,7 @@ public final class Revocations {
   }
 
   /** When the authority last signed a list that the device holds whole. */
-  OptionalLong wholeAtMillis() {
+  public OptionalLong wholeAtMillis() {
     return wholeAtMillis;
   }
 

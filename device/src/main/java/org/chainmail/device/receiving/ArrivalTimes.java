@@ -45,6 +45,12 @@ public final class ArrivalTimes {
         .map(Stretch::arrival);
   }
 
+  /** False also if its record may have been dropped, to make room. */
+  boolean neededNoRecord(long index) {
+    List<Stretch> all = stretches();
+    return of(index).isEmpty() && (all.size() < MOST_STRETCHES || index > all.getFirst().through);
+  }
+
   /** In the order of the chain. */
   public void add(long from, long through, Arrival arrival) {
     List<Stretch> all = stretches();

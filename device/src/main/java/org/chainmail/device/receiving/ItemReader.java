@@ -82,6 +82,7 @@ public final class ItemReader {
         letter.isPresent() && miscorrects(stored, letter.get()),
         state.roster().cutoffs().disowns(entry, stored.index()),
         arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)),
+        letter.filter(it -> cameAtOnce(stored.index(), it.writtenAtMillis())).isPresent(),
         crossing.overtakenBy(),
         Optional.empty());
   }
@@ -133,6 +134,14 @@ public final class ItemReader {
   static Optional<Letter> open(View view, Entry entry) {
     EpochKey key = view.keyring().keys().get(entry.header().epoch());
     return key == null ? Optional.empty() : MessageBody.open(key, entry);
+  }
+
+  private boolean cameAtOnce(long index, long writtenAtMillis) {
+    View view = state.view();
+    if (index > view.shown()) {
+      return now.bearsOut(writtenAtMillis);
+    }
+    return index >= view.origin().joined().size() && arrivals.neededNoRecord(index);
   }
 
   private Optional<Arrival> arrival(long index, long writtenAtMillis) {

@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.protocol.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -167,6 +168,12 @@ final class Sealer {
     };
   }
 
+  private boolean isDateUnchecked(Outgoing send) {
+    return services.clock().mayBeFast(services.revocations().wholeAtMillis().orElse(0))
+        && services.revocations().level().isAtLeast(Level.TWO)
+        && ClockErrors.at(send.id(), state.store()).isEmpty();
+  }
+
   private void addMessages(Run run, EpochKey key, List<Outgoing> sends) {
     for (Outgoing send : sends) {
       if (send.stopReason() != null
@@ -176,14 +183,7 @@ final class Sealer {
           || (post.strict() && !run.entries.isEmpty())) {
         return;
       }
-      Letter letter =
-          new Letter(
-              send.id(),
-              outcomes.dateOf(send),
-              post.seen(),
-              post.skipped(),
-              post.missedBeforeRestore(),
-              post.payload());
+      Letter letter = outcomes.letterOf(send, post, isDateUnchecked(send));
       run.add(
           Kind.MESSAGE,
           key.commitment(),

@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.client.Letter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -95,8 +96,12 @@ final class SendOutcomes {
     return !tickets.containsKey(send.id()) || !tickets.get(send.id()).getFirst().original;
   }
 
+  Letter letterOf(Outgoing send, Outgoing.Post post, boolean dateUnchecked) {
+    return new Letter(send.id(), dateOf(send), post.seen(), post.skipped(), post.missedBeforeRestore(), dateUnchecked, post.payload());
+  }
+
   /** When it was written, by the authority's clock. */
-  long dateOf(Outgoing send) {
+  private long dateOf(Outgoing send) {
     return send.writtenAtMillis()
         - (isInherited(send)
             ? ClockErrors.at(send.id(), store).orElseGet(() -> clock.now().errorMillis())

@@ -1,5 +1,9 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.device.DeviceCore;
+import org.chainmail.client.content.Caution;
+import org.chainmail.client.Message;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -30,6 +34,29 @@ class ClockJumpsTest extends DisasterWard {
     doctor.machine().shiftClock(HOUR);
 
     assertDatedRightly("heparin stopped", "the date after the second jump");
+  }
+
+  @Test
+  void withNoAuthorityToAskAReaderWhoComesLaterIsToldThatTheDateIsUnchecked() {
+    nurse.run(DeviceCore::suspend);
+    doctor.machine().shiftClock(HOUR);
+    post(doctor, Content.of("heparin given"));
+    world.runFor(Duration.ofMinutes(65));
+    site.openDesk();
+    doctor.machine().shiftClock(HOUR);
+    post(doctor, Content.of("heparin stopped"));
+    world.runFor(Duration.ofMinutes(5));
+
+    nurse.run(DeviceCore::resume);
+    settle();
+
+    assertThat(cautionsOn("heparin given")).containsExactly(Caution.Plain.DATE_UNCHECKED);
+    assertThat(cautionsOn("heparin stopped")).isEmpty();
+  }
+
+  private List<Caution> cautionsOn(String text) {
+    Message message = held(nurse, text);
+    return Caution.allOf(message, from(message, nurse));
   }
 
   private void assertDatedRightly(String text, String what) {

@@ -20,9 +20,9 @@ class OverruledTest extends DisasterWard {
   private static final String ORDER = "give 5 mg";
 
   @Test
-  @KnownIssue(failsAt = "the mark on a message that was saved in time")
   void aMessageThatWasSavedInTimeWhileItsDeviceWasOffHasNoMark() {
-    Message order = savedInTimeWhileItsDeviceIsOff();
+    savedInTimeWhileItsDeviceIsOff(SendOptions.DEFAULT);
+    Message order = held(nurse, ORDER);
 
     assertThat(from(order, nurse).stopOf(order))
         .as("the mark on a message that was saved in time")
@@ -31,7 +31,10 @@ class OverruledTest extends DisasterWard {
 
   @Test
   void nobodyIsToldForAFactThatItWentLate() {
-    Message order = savedInTimeWhileItsDeviceIsOff();
+    suspend(nurse);
+    savedInTimeWhileItsDeviceIsOff(SendOptions.DEFAULT);
+    wake(nurse);
+    Message order = held(nurse, ORDER);
 
     assertThat(Caveats.of(order, from(order, nurse), Long::toString))
         .singleElement()
@@ -54,19 +57,25 @@ class OverruledTest extends DisasterWard {
     assertThat(from(order, nurse).stopOf(order)).contains(Citation.Kind.CANCELLED);
   }
 
-  private Message savedInTimeWhileItsDeviceIsOff() {
+  @Test
+  void aReaderCannotVouchForAMessageThatHadOnlySecondsToGo() {
+    savedInTimeWhileItsDeviceIsOff(SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(10)));
+
+    Message order = held(nurse, ORDER);
+    assertThat(from(order, nurse).stopOf(order)).contains(Citation.Kind.EXPIRED);
+  }
+
+  private void savedInTimeWhileItsDeviceIsOff(SendOptions options) {
     var cuts = relay.nodes().stream().map(it -> it.machine().cutWayTo(doctor.machine())).toList();
-    sendOrder();
+    doctor.run(it -> it.conversation(ward).send(Payload.ofText(ORDER), options, SendWatcher.NONE));
     world.runFor(Duration.ofSeconds(1));
     doctor.machine().kill();
     cuts.forEach(Runnable::run);
-    Message order = held(nurse, ORDER);
     world.runFor(SendOptions.DEFAULT.expiry().multipliedBy(2));
     doctor.start();
     settle();
     doctor.run(it -> it.conversation(ward).explainOverruled());
     settle();
-    return order;
   }
 
   private SendId sendOrder() {

@@ -109,6 +109,13 @@ class LetterTest(unittest.TestCase):
         for edges in [(), (2, 1), (1, 2, 3, 4), (5, 6, 1, 2), (1, 10)]:
             self.assertRaises(Invalid, parse, letter(*edges), messages.read_letter)
 
+    def test_only_known_flags_may_follow(self) -> None:
+        letter = b"\1" + u64(0) + u64(9) + b"\4text" + bytes(4) + bytes(4)
+        for flags in [b"\1", b"\2", b"\3"]:
+            self.assertEqual(("text", b""), parse(letter + flags, messages.read_letter))
+        for flags in [b"\0", b"\4"]:
+            self.assertRaises(Invalid, parse, letter + flags, messages.read_letter)
+
 
 class ExtractTest(unittest.TestCase):
     def setUp(self) -> None:

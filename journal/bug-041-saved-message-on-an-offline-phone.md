@@ -1,6 +1,6 @@
 # Two things that nobody can know after a restore
 
-**Found by.** The project's own review. They are bugs 41 and 40, and both are still open.
+**Found by.** The project's own review. They are bugs 41 and 40, and both are now limits, of which the product tells its user.
 
 **A read misses a saved message, with no warning.** The witness is down. A doctor's message is saved, her phone goes off, and the relay is restored from a backup.
 Compare that with a day on which she wrote nothing. The backup, the witness and every other device hold the same bytes in both. So a reader that warns in one warns in the other,
@@ -21,5 +21,8 @@ and shown on one phone that is now off. The sender's device sees the same in bot
 So it says that the fate is unknown, and that the author should look and write it again. It still becomes saved if it is handed back. Asking every member's every device would decide it, but only if none is lost.
 
 **A copied folder that meets an erased message** is not of this kind. A hash of the send's id in the entry's header would decide it. That changes the format of every entry, and was not attempted.
+Instead the nonce now follows from a secret of the device and from all that is sealed, so the copy can seal its send again and compare hashes (`OwnBodies`).
+Storing a nonce with the send was rejected: two copies that dated it differently would use it twice. Deriving it from the epoch's key would let any member test guesses at an erased message; now only the sender's own device can.
+The cost is one more HMAC for each send, which was not measured. If the two copies date the message differently, its fate is still unknown.
 
-**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` show all three, and are expected to fail.
+**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told, and that the copy knows its send.

@@ -187,7 +187,7 @@ final class Sealer {
       run.add(
           Kind.MESSAGE,
           key.commitment(),
-          MessageBody.seal(key, state.id(), state.device(), letter, state.steps().secrets()));
+          new OwnBodies(state).seal(key, letter));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import java.util.stream.Stream;
 import org.chainmail.client.Letter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
@@ -126,6 +127,7 @@ final class SendOutcomes {
       report(send);
       return;
     }
+    new OwnBodies(state).prepare();
     ClockErrors.onWriting(reading.errorMillis().stream().boxed().findAny(), store);
     long now = state.steps().wallMillis();
     send =
@@ -328,7 +330,7 @@ final class SendOutcomes {
     return null;
   }
 
-  /** The other copy chose the body, and nothing but the body names its send. */
+  /** Only the body names its send, and the other copy may have dated or sealed it otherwise. */
   private static boolean mayBeErasedAs(Outgoing send, StoredEntry stored) {
     return stored.entry().isErased()
         && send.intent() instanceof Outgoing.Post post
@@ -352,12 +354,18 @@ final class SendOutcomes {
                   .orElse(true);
       case Outgoing.Post post ->
           send.id().equals(MessageBody.sendId(entry))
-              || post.bodies().contains(entry.header().bodyHash());
+              || post.bodies().contains(entry.header().bodyHash())
+ || (entry.isErased() && isInherited(send) && wasSealedByCopy(send, post, entry));
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()
               && Arrays.equals(control.encode(), asQueued(Control.of(entry)).encode());
     };
+  }
+
+  private boolean wasSealedByCopy(Outgoing send, Outgoing.Post post, Entry erased) {
+    return Stream.of(false, true)
+        .anyMatch(unchecked -> new OwnBodies(state).wasIn(erased, letterOf(send, post, unchecked)));
   }
 
   private static Control asQueued(Control sealed) {

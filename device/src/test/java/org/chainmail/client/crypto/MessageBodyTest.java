@@ -1,5 +1,8 @@
 package org.chainmail.client.crypto;
 
+import org.chainmail.client.Spans;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +113,29 @@ class MessageBodyTest {
         .isEmpty();
     assertThat(MessageBody.open(new Disclosure(Disclosure.Kind.MESSAGE_KEY, other), underOther))
         .isEmpty();
+  }
+
+  @Test
+  void aRepeatableNonceChangesWithEverythingThatIsSealed() {
+    byte[] own = Entropy.bytes(32);
+    Payload hi = letter.payload();
+    byte[] first = MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, own);
+    List<byte[]> bodies = new ArrayList<>(List.of(first));
+    for (Letter other :
+        List.of(
+            new Letter(SendId.random(), 0x0102, 3, hi),
+            new Letter(letter.id(), 0x0103, 3, hi),
+            new Letter(letter.id(), 0x0102, 3, Spans.NONE, false, true, hi),
+            new Letter(letter.id(), 0x0102, 3, Payload.ofText("ho")))) {
+      bodies.add(MessageBody.sealRepeatably(epoch, ward, ann.id(), other, own));
+    }
+    ConversationId successor = ConversationId.foundedBy(7, new byte[2]);
+    bodies.add(MessageBody.sealRepeatably(epoch, successor, ann.id(), letter, own));
+    bodies.add(MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, Entropy.bytes(32)));
+
+    assertThat(MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, own)).isEqualTo(first);
+    assertThat(MessageBody.open(epoch, entry(first))).contains(letter);
+    assertThat(bodies).map(it -> HexFormat.of().formatHex(it, 24, 36)).doesNotHaveDuplicates();
   }
 
   private byte[] bodyOf(byte[] committedTo, byte[] encryptedUnder) throws Exception {

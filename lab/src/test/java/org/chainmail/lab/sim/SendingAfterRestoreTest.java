@@ -27,8 +27,7 @@ class SendingAfterRestoreTest extends DisasterWard {
   private static final Duration SOON = Duration.ofSeconds(90);
 
   @Test
-  @KnownIssue(failsAt = "the fate of the send")
-  void aSendThatWasOnItsWayIsSavedOrRefused() {
+  void theAuthorOfASendThatWasOnItsWayIsToldToLookBeforeRepeatingIt() {
     List<Long> backup = relay.backUp();
     List<Runnable> cuts =
         relay.nodes().stream().map(node -> doctor.machine().cutWayTo(node.machine())).toList();
@@ -39,13 +38,16 @@ class SendingAfterRestoreTest extends DisasterWard {
     send(sister, "we go on");
     world.runFor(Duration.ofMinutes(10));
 
-    assertThat(fateOf(doctor, id))
-        .as("the fate of the send")
-        .isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+    assertThat(fateOf(doctor, id)).isEqualTo(Outcome.UNKNOWN);
+    List<Notice> notices = now(doctor, DeviceCore::notices);
+    assertThat(notices)
+        .map(Notice::text)
+        .singleElement()
+        .asString()
+        .contains("cannot tell", "Look there before you repeat", "stop dose");
   }
 
   @Test
-  @KnownIssue(failsAt = "what the copy says of it")
   void aCopyOfAFolderKnowsThatItsSendLandedThoughItHasBeenErased() {
     suspend(doctor);
     SendId id = queue(doctor, "stop dose");

@@ -14,4 +14,13 @@
 
 **Why the founding is not fixed.** The rolled-back disk is, bit for bit, one that lost power before the cancellation, and that device must send. So a founding could only stop being refusable at all.
 Someone who is offline, and has named the wrong people or title, could then no longer take it back, and creating a conversation would never time out. That harm comes in plain use, and this one only after a rollback.
+
+Two fixes were built for 0.5.0, and dropped.
+
+| Tried | Result |
+|---|---|
+| Keep a cancelled founding pending until it expires, and send none that has expired | 7 seeds of `SimulationTest` broke the promise that every send ends promptly. That wait would come in plain use |
+| A store that knows itself to be a copy holds its foundings back, and asks the relay whether they landed | The test passes. But with no void, the copy can only call the fate unknown, which the checker allows only after a restore, an erasure or a lie. A refusal would rest on the relay's word, and the original may still send it |
+
+A void would need a place outside the device and the chain, such as the witness.
 `RolledBackFoundingTest` is expected to fail.

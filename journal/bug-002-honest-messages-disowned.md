@@ -36,6 +36,6 @@ Each signing of a run sends the witness a small frame, at most four a second aft
 At a revocation each node makes up to three requests to the authority, and keeps up to two more files for each 64 conversations of the device.
 
 **Left.** Without any record the old rule applies: for revocations from before this release, and where the witness missed a revocation and no node reached the authority within 8 s of it.
-Nobody trusted then saw when the last entries were made, so they are doubted (`UnwitnessedLastEntriesTest`, expected to fail). `TurnoverTest` once met the same in a power cut of every server, which took the witness's unsynced heads and kept the nodes down at the revocation.
+Nobody trusted then saw when the last entries were made, so they are doubted, and readers are told to have their author confirm them (`UnwitnessedLastEntriesTest`). `TurnoverTest` once met the same in a power cut of every server, which took the witness's unsynced heads and kept the nodes down at the revocation.
 A lying relay can choose to miss the 8 s, and a device that is new to the ward then gives keys to whomever the thief added (`RevocationDatingTest`, expected to fail). That device sees just what it would if an honest founder had added her colleagues and lost her phone
 under 0.3.0. None of them can vouch for their own admission, so refusing keys there would cut her new phone off from the whole ward.

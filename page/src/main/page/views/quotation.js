@@ -5,7 +5,7 @@ import { go } from "../navigation.js";
 import { directed } from "./text.js";
 
 export const disownment = () =>
-  html`<b class="disownment">From a revoked device: do not act on it.</b>`;
+  html`<b class="disownment">From a revoked device: do not act on it unless its author confirms it.</b>`;
 
 /** @typedef {{ text: string } & Partial<import("../quotes.js").Marks>} Quoted */
 

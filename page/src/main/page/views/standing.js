@@ -113,7 +113,8 @@ const broken = (open, index) => html`
       <h3>Message ${index} arrived altered or out of order, and was blocked.</h3>
       <p>
         Every message shown here passed its checks, but newer ones may be missing. Confirm recent
-        orders by phone, and tell IT security now.
+        orders by phone, and tell IT security now. If newer messages never come, start a new
+        conversation.
       </p>
       ${open.detail?.restored ? html`<p>The restore of the servers may be the cause, if messages were erased just after it. The report says more.</p>` : nothing}
       <div class="buttons">${saveEvidence(open, "report", "txt")} ${reported(open)}</div>
@@ -177,7 +178,7 @@ const keys = () => html`
       <h3>Waiting for the key to this conversation</h3>
       <p>
         Messages will unlock by themselves as soon as a member, or another of your devices, is
-        online.
+        online. If they stay locked, no device may have the key any more, so ask their senders.
       </p>
       ${host.isShared?.() ? nothing : html`<div class="buttons"><button class="button" @click=${useSpareKey}>Use my spare key</button></div>`}
     </div>

@@ -24,6 +24,7 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
     if (!action.json) {
       Summary summary = conversation.summary().join();
       ConversationReading.Overview overview = reading.overview(summary);
+      summary.restoreCaution().filter(_ -> summary.successor().isEmpty()).ifPresent(action::tell);
       List<Message> owed = overview.annotations().owedBy(device.user());
       if (!owed.isEmpty()) {
         action.tell(

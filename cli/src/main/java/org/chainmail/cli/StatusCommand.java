@@ -137,7 +137,13 @@ final class StatusCommand extends DeviceAction {
     summary.duty().ifPresent(duty -> lines.add("On call:  " + Wording.of(duty)));
     summary
         .restore()
-        .ifPresent(notice -> lines.add("Restored: " + Wording.time(notice.atMillis())));
+        .ifPresent(
+            notice ->
+                lines.add(
+                    "Restored: "
+                        + Wording.time(notice.atMillis())
+                        + ". "
+                        + summary.restoreCaution().orElseThrow()));
     summary.predecessor().ifPresent(before -> lines.add("Follows:  " + before.conversation()));
     successors.forEach(next -> lines.add("Goes on:  " + next.id()));
     if (!status.checkpointSigners().isEmpty()) {
@@ -160,6 +166,7 @@ final class StatusCommand extends DeviceAction {
         .put("keeper", summary.charter().keeper().map(Charter.Keeper::user).orElse(null))
         .put("held", summary.charter().held())
         .put("role", summary.duty().map(Duty::role).orElse(null))
+        .put("restored", summary.restore().isPresent())
         .put("successor", summary.successor().orElse(null))
         .put("unconfirmed_members", summary.unconfirmed())
         .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))

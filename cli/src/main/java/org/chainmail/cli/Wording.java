@@ -160,6 +160,9 @@ final class Wording {
       status.alarms().forEach(alarm -> warnings.add("TAMPER ALARM: " + of(alarm)));
       warnings.add("Confirm anything urgent by other means, and tell your security team.");
     }
+    if (status.state() == Status.State.BROKEN_LINK) {
+      warnings.add("If newer messages never come, start a new conversation.");
+    }
     status
         .missing()
         .ifPresent(

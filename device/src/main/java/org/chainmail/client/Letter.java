@@ -29,7 +29,13 @@ public record Letter(
     this(id, writtenAtMillis, seen, Spans.NONE, false, payload);
   }
 
-  public Letter(SendId id, long writtenAtMillis, long seen, Spans skipped, boolean missedBeforeRestore, Payload payload) {
+  public Letter(
+      SendId id,
+      long writtenAtMillis,
+      long seen,
+      Spans skipped,
+      boolean missedBeforeRestore,
+      Payload payload) {
     this(id, writtenAtMillis, seen, skipped, missedBeforeRestore, false, payload);
   }
 
@@ -45,7 +51,8 @@ public record Letter(
   /** All but the id, which travels outside the encryption. */
   public Encoder write(Encoder out) {
     payload.write(out.u64(writtenAtMillis).u64(seen));
-    int flags = (missedBeforeRestore ? MISSED_BEFORE_RESTORE : 0) | (dateUnchecked ? DATE_UNCHECKED : 0);
+    int flags =
+        (missedBeforeRestore ? MISSED_BEFORE_RESTORE : 0) | (dateUnchecked ? DATE_UNCHECKED : 0);
     if (flags != 0) {
       return skipped.write(out).u8(flags);
     }
@@ -68,6 +75,13 @@ public record Letter(
         || skipped.last() > seen) {
       throw in.malformed("lists skipped messages wrongly");
     }
-    return new Letter(id, writtenAtMillis, seen, skipped, (flags & MISSED_BEFORE_RESTORE) != 0, (flags & DATE_UNCHECKED) != 0, payload);
+    return new Letter(
+        id,
+        writtenAtMillis,
+        seen,
+        skipped,
+        (flags & MISSED_BEFORE_RESTORE) != 0,
+        (flags & DATE_UNCHECKED) != 0,
+        payload);
   }
 }

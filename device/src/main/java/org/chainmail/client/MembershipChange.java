@@ -122,7 +122,7 @@ public record MembershipChange(
                   : "recorded that the rota changed: it no longer lists " + gone;
           case RESTORE ->
               index == 0
-                  ? "carried this conversation on after the relay was restored from a backup"
+                  ? "carried this conversation on after the relay was restored from a backup. The last messages from before that may be missing"
                   : "repeated the removal of %s, which the restore had lost".formatted(gone);
           case RENAMED ->
               detail.isEmpty()

@@ -40,7 +40,8 @@ public record Message(
     Optional<Content> completion)
     implements Item {
 
-  public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
+  public static final String DISOWNED =
+      "FROM A REVOKED DEVICE: do not act on it unless its author confirms it";
 
   /** The end of the year 9999, past which not every interface can write a date. */
   private static final long LATEST_MILLIS = 253_402_300_799_000L;

@@ -57,7 +57,8 @@ public record Status(
     RELAY("a connection to the relay"),
     BACKLOG(
         "this device to catch up, since newer messages exist and it reads them before it sends"),
-    KEY("another member's device to come online and grant the key"),
+    KEY(
+        "another member's device to come online and grant the key. If none has it any more, ask the senders what they wrote"),
     CONFIRMATION(
         "the witness, a colleague's code or another of your devices to confirm the checkpoint"),
     ADMIN("an admin to confirm you, since only a revoked device added you"),

@@ -78,4 +78,11 @@ public record Summary(
   public boolean isWorthListing(UserId user, boolean hasKey) {
     return hasKey || members.containsKey(user) || status.state().accuses();
   }
+
+  /** For a restored part. No device can know what only a device that is offline holds. */
+  public Optional<String> restoreCaution() {
+    return restore.map(
+        _ ->
+            "Until every member has been online, the last messages from before the restore may be missing.");
+  }
 }

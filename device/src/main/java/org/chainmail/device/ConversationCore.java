@@ -1,7 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.client.content.ExpiryRemarks;
-import org.chainmail.protocol.Level;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +25,7 @@ import org.chainmail.client.Unsent;
 import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.ExpiryRemarks;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
@@ -52,6 +51,7 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -357,7 +357,9 @@ public final class ConversationCore {
     if (send != null
         && message.stop() == Refusal.EXPIRED
         && parts.revocations.level().isAtLeast(Level.TWO)) {
-      remark = ExpiryRemarks.allowing(Math.max(0, send.expiresAtMillis() - send.writtenAtMillis()), remark);
+      remark =
+          ExpiryRemarks.allowing(
+              Math.max(0, send.expiresAtMillis() - send.writtenAtMillis()), remark);
     }
     remark(remark, SendWatcher.NONE);
     return true;
@@ -380,7 +382,9 @@ public final class ConversationCore {
   private void remark(Content remark, SendWatcher watcher) {
     send(
         remark.toPayload(),
-        SendOptions.DEFAULT.withId(remark.cites().orElseThrow().remarkId()).withExpiry(RecentMessages.SHIFT),
+        SendOptions.DEFAULT
+            .withId(remark.cites().orElseThrow().remarkId())
+            .withExpiry(RecentMessages.SHIFT),
         watcher);
   }
 

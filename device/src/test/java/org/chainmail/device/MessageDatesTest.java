@@ -81,7 +81,8 @@ class MessageDatesTest {
 
   @ParameterizedTest
   @CsvSource({"-50, 0", "50, 0", "0, 50", "0, -50"})
-  void messagesFromBeforeAndAfterTheClockWasSetWhileOffKeepTheirDates(int minutesBefore, int minutesAfter) {
+  void messagesFromBeforeAndAfterTheClockWasSetWhileOffKeepTheirDates(
+      int minutesBefore, int minutesAfter) {
     ward.authorityAnswers = true;
     setClockAndCheckIt(minutesBefore);
     doctor.cutOff();

@@ -218,13 +218,17 @@ public final class Annotations {
         .filter(
             kind ->
                 remarks.get(Citation.of(kind, message)).stream()
-                    .anyMatch(remark -> remark.author().equals(message.author()) && !isRefuted(remark, message)))
+                    .anyMatch(
+                        remark ->
+                            remark.author().equals(message.author())
+                                && !isRefuted(remark, message)))
         .findFirst();
   }
 
   /** Its sender only lacked a receipt when its time ran out, and this device had it before then. */
   private static boolean isRefuted(Message remark, Message message) {
-    return message.cameAtOnce() && remark.content().filter(ExpiryRemarks::allowedForArrival).isPresent();
+    return message.cameAtOnce()
+        && remark.content().filter(ExpiryRemarks::allowedForArrival).isPresent();
   }
 
   public synchronized Acknowledgements acknowledgementsOf(Message message) {

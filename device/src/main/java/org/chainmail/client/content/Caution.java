@@ -72,7 +72,8 @@ public sealed interface Caution {
     }
     if (message.timing() != Message.Timing.ON_TIME) {
       all.add(new Untimely(message.atMillis(), message.arrivedAtMillis()));
-    } else if (message.letter().filter(Letter::dateUnchecked).isPresent() && !message.cameAtOnce()) {
+    } else if (message.letter().filter(Letter::dateUnchecked).isPresent()
+        && !message.cameAtOnce()) {
       all.add(Plain.DATE_UNCHECKED);
     }
     Acknowledgements answers = annotations.acknowledgementsOf(message);

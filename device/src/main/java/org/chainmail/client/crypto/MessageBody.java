@@ -55,19 +55,26 @@ public final class MessageBody {
   }
 
   /**
-   * With a nonce that follows from a secret of the device, and from all that is sealed. So a copy of
-   * the device makes the same body of the same letter, and no two letters share a nonce.
+   * With a nonce that follows from a secret of the device, and from all that is sealed. So a copy
+   * of the device makes the same body of the same letter, and no two letters share a nonce.
    */
   public static byte[] sealRepeatably(
       EpochKey epoch, ConversationId conversation, Hash device, Letter letter, byte[] secret) {
     byte[] plaintext = plaintextOf(letter);
-    byte[] all = Bytes.concat(epoch.commitment().bytes(), context(conversation, device, letter.id()), plaintext);
+    byte[] all =
+        Bytes.concat(
+            epoch.commitment().bytes(), context(conversation, device, letter.id()), plaintext);
     byte[] nonce = Arrays.copyOf(Primitives.hmacSha256(secret, all), Aead.NONCE_BYTES);
     return seal(epoch, conversation, device, letter.id(), plaintext, nonce);
   }
 
   private static byte[] seal(
-      EpochKey epoch, ConversationId conversation, Hash device, SendId id, byte[] plaintext, byte[] nonce) {
+      EpochKey epoch,
+      ConversationId conversation,
+      Hash device,
+      SendId id,
+      byte[] plaintext,
+      byte[] nonce) {
     byte[] context = context(conversation, device, id);
     byte[] key = derive(epoch, device, nonce);
     return Bytes.concat(

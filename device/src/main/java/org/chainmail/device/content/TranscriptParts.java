@@ -144,6 +144,7 @@ public final class TranscriptParts implements Parts {
     if (next > summary.shown()) {
       stage = Stage.WHOLE;
       text.append(omissions());
+      summary.restoreCaution().ifPresent(it -> text.append("\n" + it + "\n"));
       text.append(
           summary.id().equals(transcribed.getLast())
               ? "\nEnd of transcript.\n"

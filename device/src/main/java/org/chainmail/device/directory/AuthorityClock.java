@@ -139,7 +139,8 @@ public final class AuthorityClock implements Revocations.Clock {
 
   /**
    * Whether a message should wait for its date, since the clock disagrees with the newest head. A
-   * command would otherwise end before it learnt the time. Only the first answer since the start, or since the clock last jumped, is awaited.
+   * command would otherwise end before it learnt the time. Only the first answer since the start,
+   * or since the clock last jumped, is awaited.
    */
   boolean awaitsFirstAnswer(long signedAtMillis) {
     followSettings();

@@ -1,6 +1,5 @@
 package org.chainmail.device.sending;
 
-import org.chainmail.protocol.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,7 +8,6 @@ import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
@@ -20,6 +18,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -184,10 +183,7 @@ final class Sealer {
         return;
       }
       Letter letter = outcomes.letterOf(send, post, isDateUnchecked(send));
-      run.add(
-          Kind.MESSAGE,
-          key.commitment(),
-          new OwnBodies(state).seal(key, letter));
+      run.add(Kind.MESSAGE, key.commitment(), new OwnBodies(state).seal(key, letter));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

@@ -1,7 +1,5 @@
 package org.chainmail.device.sending;
 
-import java.util.stream.Stream;
-import org.chainmail.client.Letter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -14,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -98,7 +98,14 @@ final class SendOutcomes {
   }
 
   Letter letterOf(Outgoing send, Outgoing.Post post, boolean dateUnchecked) {
-    return new Letter(send.id(), dateOf(send), post.seen(), post.skipped(), post.missedBeforeRestore(), dateUnchecked, post.payload());
+    return new Letter(
+        send.id(),
+        dateOf(send),
+        post.seen(),
+        post.skipped(),
+        post.missedBeforeRestore(),
+        dateUnchecked,
+        post.payload());
   }
 
   /** When it was written, by the authority's clock. */
@@ -355,7 +362,7 @@ final class SendOutcomes {
       case Outgoing.Post post ->
           send.id().equals(MessageBody.sendId(entry))
               || post.bodies().contains(entry.header().bodyHash())
- || (entry.isErased() && isInherited(send) && wasSealedByCopy(send, post, entry));
+              || (entry.isErased() && isInherited(send) && wasSealedByCopy(send, post, entry));
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()

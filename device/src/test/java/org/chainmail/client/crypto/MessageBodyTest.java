@@ -1,15 +1,14 @@
 package org.chainmail.client.crypto;
 
-import org.chainmail.client.Spans;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.IvParameterSpec;
@@ -17,6 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.device.TestAuthority;
 import org.chainmail.protocol.Certificate;

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -194,15 +193,17 @@ class SharedPcTest extends BrowserTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "unsent messages that are offered")
-  void whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged() throws IOException {
+  void whoeverHasChangedTheirSpareKeyIsToldToGiveTheOldOneUntilTheyDo() throws IOException {
     leaveAMessageAndChangeThePhrase();
+    assertThat(pc.find(".entrance")).containsText("give the old one first");
 
     enter("Unlock");
     pc.send("Back again");
     assertThat(pc.saved("Back again")).isVisible();
 
-    assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
+    pc.press("Lock");
+    assertThat(pc.find(".entrance")).containsText("1 message written here may not have been sent");
+    assertThat(pc.find(".entrance")).containsText("give the old one first");
   }
 
   @Test

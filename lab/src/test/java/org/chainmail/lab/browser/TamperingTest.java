@@ -101,6 +101,7 @@ class TamperingTest extends LyingRelayTest {
     nurse.comeBack();
 
     assertThat(priya.find(".panel.alarm")).containsText("arrived altered or out of order");
+    assertThat(priya.find(".panel.alarm")).containsText("never come, start a new conversation");
 
     priya.screenshot("broken-link");
     assertThat(new String(priya.download("Save the evidence"), StandardCharsets.UTF_8))

@@ -1,15 +1,14 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.device.DeviceCore;
-import org.chainmail.client.content.Caution;
-import org.chainmail.client.Message;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Content;
-import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.device.DeviceCore;
 import org.junit.jupiter.api.Test;
 
 /** A running device's clock is set an hour fast, while the authority is up. */

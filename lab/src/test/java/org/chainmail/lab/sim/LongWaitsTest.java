@@ -11,7 +11,6 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;

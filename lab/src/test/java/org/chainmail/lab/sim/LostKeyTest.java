@@ -6,9 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Status;
 import org.chainmail.client.content.Content;
+import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.witness.WitnessConfig;
@@ -40,8 +41,7 @@ class LostKeyTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what a member reads")
-  void aMessageOutlastsItsKeysOnlyHolder() {
+  void aReaderIsToldWhatToDoIfAKeyWentWithItsOnlyHolder() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
     change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
@@ -54,7 +54,11 @@ class LostKeyTest extends DisasterWard {
     restore(backup);
     wake(sister);
 
-    assertThat(messagesOn(sister)).hasSize(1);
-    assertThat(wordsOn(sister)).as("what a member reads").containsExactly("stop dose");
+    assertThat(messagesOn(sister))
+        .map(TranscriptParts::body)
+        .containsExactly("[this device has no key for it]");
+    assertThat(summaryOn(sister, ward).status().waitingFor())
+        .map(Status.Wait::explanation)
+        .anyMatch(it -> it.contains("If none has it any more, ask the senders"));
   }
 }

@@ -12,7 +12,6 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Messages that are saved although their devices had stopped trying. */

@@ -6,13 +6,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 
 /** What members are shown of the time before a restore. Nobody lies. */
@@ -56,8 +59,7 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "a read that gave no warning")
-  void aReadThatCatchesUpHasWhatWasSavedOrSaysThatItMayNot() {
+  void aReadThatLacksWhatOnlyAnOfflineDeviceHoldsSaysThatMessagesMayBeMissing() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
     site.witnesses().forEach(witness -> witness.machine().kill());
@@ -69,9 +71,13 @@ class ReadingAfterRestoreTest extends DisasterWard {
     wake(sister, nurse);
     send(sister, "we go on");
 
-    if (summaryOn(nurse, ward).status().missing().isEmpty()) {
-      assertThat(wordsOn(nurse)).as("a read that gave no warning").contains("stop dose");
-    }
+    assertThat(wordsOn(nurse)).containsExactly("we go on");
+    assertThat(summaryOn(nurse, ward).restoreCaution().orElseThrow()).contains("may be missing");
+    ConversationId successor = newestOn(nurse);
+    MembershipChange seam =
+        (MembershipChange)
+            now(nurse, it -> it.conversation(successor).history().between(0, 0).getFirst());
+    assertThat(TranscriptParts.describe(seam, UserId::name)).contains("may be missing");
   }
 
   @Test

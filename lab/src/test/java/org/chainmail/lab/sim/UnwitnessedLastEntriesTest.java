@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Caveats;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -37,23 +38,27 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "whether an honest message is disowned")
-  void soDoesItIfNoNodeHeardOfTheRevocationInTimeEither() {
-    assertTheLastMessageStands(this::revokeUndated);
+  void ifNoNodeHeardOfTheRevocationInTimeEitherReadersAreToldToAskItsAuthor() {
+    Message last = lastMessageBefore(this::revokeUndated);
+
+    assertThat(Caveats.of(last, from(last, nurse), Long::toString))
+        .contains("FROM A REVOKED DEVICE: do not act on it unless its author confirms it");
   }
 
   private void assertTheLastMessageStands(Consumer<SimulatedDevice> revoke) {
+    assertThat(lastMessageBefore(revoke).disowned())
+        .as("whether an honest message is disowned")
+        .isFalse();
+  }
+
+  private Message lastMessageBefore(Consumer<SimulatedDevice> revoke) {
     suspend(sister, nurse);
     send(doctor, "stop dose");
     doctor.machine().kill();
     revoke.accept(doctor);
     settle();
-
     wake(sister, nurse);
-
-    assertThat(held(nurse, "stop dose").disowned())
-        .as("whether an honest message is disowned")
-        .isFalse();
+    return held(nurse, "stop dose");
   }
 
   @Test

@@ -9,4 +9,6 @@
 **Why it is not fixed.** The message's author had not seen the entry, and cannot say what it was. A mark in the header would tell the relay who acknowledges what, and so what is urgent.
 Passing over all that is erased would take the mark from a dose that really crossed a "stop". What the mark says, that its author had read only so far, is true in both cases.
 
-**Test.** `ErasedRemarkTest`, which is expected to fail.
+**What readers are told.** If all that a message crossed is erased, that this may have been only an acknowledgement.
+
+**Test.** `ErasedRemarkTest`.

@@ -21,6 +21,7 @@ import org.chainmail.protocol.UserId;
  * @param arrival when it reached this device, unless that bears out its time of writing
  * @param cameAtOnce whether this device is sure that it had it within two minutes of that time
  * @param overtakenBy a message that its author wrote later on another device, and that landed first
+ * @param crossedOnlyErased whether all that it crossed is erased, and so may have been remarks
  * @param completion its content with what it keeps from versions that its device did not know of
  */
 public record Message(
@@ -37,6 +38,7 @@ public record Message(
     Optional<Arrival> arrival,
     boolean cameAtOnce,
     OptionalLong overtakenBy,
+    boolean crossedOnlyErased,
     Optional<Content> completion)
     implements Item {
 
@@ -100,6 +102,7 @@ public record Message(
         arrival,
         false,
         OptionalLong.empty(),
+        false,
         Optional.empty());
   }
 
@@ -138,6 +141,7 @@ public record Message(
         arrival,
         cameAtOnce,
         overtakenBy,
+        crossedOnlyErased,
         Optional.of(content));
   }
 

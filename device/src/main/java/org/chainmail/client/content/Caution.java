@@ -60,6 +60,9 @@ public sealed interface Caution {
     if (message.crossed()) {
       all.add(new Crossed(message.letter()));
     }
+    if (message.crossedOnlyErased()) {
+      all.add(Plain.CROSSED_ERASED);
+    }
     message.overtakenBy().ifPresent(later -> all.add(new Overtaken(later)));
     if (annotations.returnedLate(message)) {
       all.add(Plain.RETURNED_LATE);
@@ -108,6 +111,10 @@ public sealed interface Caution {
     DATE_UNCHECKED(
         "its date is unchecked: it may have been written earlier",
         "Its time is unchecked. It was written earlier, if its sender's clock was fast.",
+        null),
+    CROSSED_ERASED(
+        "what it crossed is erased, and may have been only an acknowledgement",
+        "What its sender had not seen is now erased. That may have been only an acknowledgement.",
         null),
     OVERSTATED("claims to have read more than it had"),
     FEED("feed"),

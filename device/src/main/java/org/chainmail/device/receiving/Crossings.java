@@ -25,7 +25,7 @@ public final class Crossings {
   private static final int SCAN_ENTRIES = 16;
 
   /** As in {@link Message}. */
-  record Found(boolean crossed, OptionalLong overtakenBy) {}
+  record Found(boolean crossed, boolean onlyErased, OptionalLong overtakenBy) {}
 
   private final ConversationState state;
   private final LastWords lastWords;
@@ -51,7 +51,7 @@ public final class Crossings {
 
   Found of(StoredEntry stored, Optional<Letter> letter) {
     if (isRemark(letter)) {
-      return new Found(false, OptionalLong.empty());
+      return new Found(false, false, OptionalLong.empty());
     }
     UserId author = stored.entry().sender().subject();
     boolean crossed =
@@ -64,7 +64,17 @@ public final class Crossings {
             : writtenLaterElsewhere(stored, letter.get(), crossed);
     note(stored);
     lastWords.note(stored);
-    return new Found(crossed, overtakenBy);
+    return new Found(
+        crossed, crossed && letter.filter(this::missedOnlyErased).isPresent(), overtakenBy);
+  }
+
+  /** For the message last noted. Erasure takes the oldest first, so the newest entry decides. */
+  private boolean missedOnlyErased(Letter letter) {
+    return !letter.missedBeforeRestore()
+        && letter.skipped().isEmpty()
+        && (lastMessageByAnother < state.view().access().erasedBefore() || state.isRestored())
+        && state.entries(lastMessageByAnother, lastMessageByAnother).stream()
+            .anyMatch(it -> it.entry().isErased());
   }
 
   /** Unless it is crossed, all since what it had seen is its author's own. */

@@ -84,6 +84,7 @@ public final class ItemReader {
         arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)),
         letter.filter(it -> cameAtOnce(stored.index(), it.writtenAtMillis())).isPresent(),
         crossing.overtakenBy(),
+        crossing.onlyErased(),
         Optional.empty());
   }
 

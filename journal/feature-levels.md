@@ -56,6 +56,7 @@ So the aim of 250 ms was **missed** in that run. Three things changed afterwards
 - The new leader ran its code for the first time. The script now tunes both releases, as the manual has real hosts do.
 - Drains took up to 24 s, near the 30 s after which a server is killed. The last few connections seem to be of devices that had vanished silently. The wait for them now ends 5 s after the last was asked.
 
-With 4,500 devices and 240 messages a second at the peak, at a load average near 190, the worst seconds were then 195 ms in a drain and 167 ms at a handover. That run is too light to stand in for the other.
+The whole script then ran once at a fiftieth, on a machine as busy. With the new code stopping, the worst seconds were 59 ms for the witness, 248, 133 and 72 ms for the nodes,
+and 59 ms for the authority. With 0.4.0 stopping they were 522 ms for the witness and up to 1,587 ms for a node. That run is too light to stand in for the other.
 
 After a roll of three nodes they hold two thirds, one third and none of the devices. Sending some back would cost as much as another drain, so it was left.

@@ -9,6 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.chainmail.client.Device;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +54,7 @@ class RaisingTheLevelIT {
   }
 
   @Test
-  void itRisesOnlyWhenAllAreReadyAndThenShutsTheLastReleaseOut() throws IOException {
+  void itRisesOnlyWhenAllAreReadyAndThenShutsTheLastReleaseOut() throws Exception {
     last.kill("n3");
     assertThat(raise().exitsWith(Exit.ERROR).err()).contains("If it runs 0.4.0, upgrade it first");
     Stream.of("w1", "n1", "n2", "authority").forEach(next::takeOver);
@@ -67,14 +74,26 @@ class RaisingTheLevelIT {
     assertThat(next.onCluster("cluster", "level").succeeds().out())
         .contains("Feature level 1.", "Their users: bob.");
 
+    assertThat(sendInTheNewForm()).isEqualTo(new Outcome.Refused(Refusal.LEVEL_TOO_LOW));
+
     crashWhileRaising();
     raise("--shut-out=1").succeeds();
     assertThat(next.status().at("/levels/active").asText()).isEqualTo(LEVEL);
-    next.as("alice", "send", chat, "in the new form", "--urgent").succeeds();
+    assertThat(sendInTheNewForm()).isInstanceOf(Outcome.Saved.class);
 
     anOldDeviceIsToldToUpdateAndLosesNothing();
     theLastReleaseRefusesEveryFolder();
     anOldDiskGetsNoLinkUntilItsNodeIsUpgraded(disk, oldDisk);
+  }
+
+  private Outcome sendInTheNewForm() throws IOException, InterruptedException {
+    Content tagged =
+        Content.of("in the new form").asUrgent().with(Extension.of("org.example.tag", new byte[1]));
+    try (Device alice = Device.open(next.home("alice"))) {
+      return tagged
+          .sendTo(alice.conversation(ConversationId.parse(chat)), SendOptions.DEFAULT)
+          .await(Typed.PATIENCE);
+    }
   }
 
   private Typed raise(String... options) {

@@ -161,7 +161,7 @@ public final class Cutoffs {
         && step.index() > removedBeforeRestore.getOrDefault(step.sender(), -1L);
   }
 
-  private boolean isEmpty() {
+  boolean isEmpty() {
     return lastSeqs.isEmpty() && removedBeforeRestore.isEmpty();
   }
 

@@ -500,7 +500,26 @@ public final class RosterLog {
     if (header.kind() == Kind.REVOKE && !before.revoked().contains(revoked)) {
       seen = seen.afterRecording(revoked, chain.lastSeq(revoked), index);
     }
-    return new RosterLog(start, steps.plus(step), proofAfter(header, step), seen, laterClaims);
+    RosterLog next = new RosterLog(start, steps.plus(step), proofAfter(header, step), seen, laterClaims);
+    if (step.control() instanceof Control.Members change && change.warrant().isEmpty()) {
+      passOnFindings(next);
+    }
+    return next;
+  }
+
+  /**
+   * What a plain change of members cannot alter. To work it out again would make each change cost
+   * every device more than the last.
+   */
+  private void passOnFindings(RosterLog next) {
+    next.recorded = recorded;
+    next.renames = renames;
+    next.earlierCutoffs = earlierCutoffs;
+    Cutoffs known = agreed;
+    if (known != null && known.isEmpty()) {
+      next.agreed = known;
+      next.cutoffs = next.sightings.byDevice().isEmpty() ? known : null;
+    }
   }
 
   private Proof proofAfter(Header header, RosterStep step) {

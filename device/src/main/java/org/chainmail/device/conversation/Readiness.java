@@ -5,6 +5,7 @@ import java.util.List;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
@@ -113,6 +114,9 @@ public final class Readiness {
       catchingUp = false;
       hasCaughtUp = true;
       release(awaitingCatchUp);
+    }
+    if (!awaitingOthersServed.isEmpty()) {
+      conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::hurryChores));
     }
     if (!awaitingOthersServed.isEmpty()
         && (!relay.isOnline()

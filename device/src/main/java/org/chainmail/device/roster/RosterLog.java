@@ -500,7 +500,8 @@ public final class RosterLog {
     if (header.kind() == Kind.REVOKE && !before.revoked().contains(revoked)) {
       seen = seen.afterRecording(revoked, chain.lastSeq(revoked), index);
     }
-    RosterLog next = new RosterLog(start, steps.plus(step), proofAfter(header, step), seen, laterClaims);
+    RosterLog next =
+        new RosterLog(start, steps.plus(step), proofAfter(header, step), seen, laterClaims);
     if (step.control() instanceof Control.Members change && change.warrant().isEmpty()) {
       passOnFindings(next);
     }

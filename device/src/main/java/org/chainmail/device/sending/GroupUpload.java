@@ -48,6 +48,10 @@ final class GroupUpload {
     return stage;
   }
 
+  boolean isUsable() {
+    return stage == Stage.STORED && state.steps().nowMillis() < staleAtMillis;
+  }
+
   boolean serves(SendId send) {
     return send.equals(removal) && state.steps().nowMillis() < staleAtMillis;
   }

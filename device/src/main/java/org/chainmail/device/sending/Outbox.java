@@ -117,7 +117,7 @@ public final class Outbox {
     if (sealer == null) {
 
       Rekeyer rekeyer = new Rekeyer(state, task, keys, services);
-      sealer = new Sealer(state, services, outcomes, rekeyer);
+      sealer = new Sealer(state, task, services, outcomes, rekeyer);
     }
     return sealer;
   }
@@ -157,6 +157,12 @@ public final class Outbox {
 
   public boolean hasChores() {
     return sealer != null && sealer.rekeyer.hasChores();
+  }
+
+  public void hurryChores() {
+    if (sealer != null) {
+      sealer.rekeyer.hurry();
+    }
   }
 
   public boolean lacksRevocations() {

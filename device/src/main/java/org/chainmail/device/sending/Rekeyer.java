@@ -51,6 +51,9 @@ final class Rekeyer {
   private final SendingServices services;
   private final RandomTurn rosterTurn;
   private final RandomTurn epochTurn;
+  private final RandomTurn mendingTurn;
+  private final RemovalTries tries = new RemovalTries();
+  private final AfterRemoval afterRemoval;
   private final Backoff lookups;
   private final Backoff decreeLookups;
   private @Nullable Devices devices;
@@ -58,6 +61,7 @@ final class Rekeyer {
   private boolean lacksRevocations;
   private boolean rotating;
   private boolean inspecting;
+  private boolean hurried;
   private @Nullable GroupUpload upload;
 
   /** The closing that a run of this device followed with an epoch, which is delivered after it. */
@@ -68,8 +72,10 @@ final class Rekeyer {
     this.task = task;
     this.keys = keys;
     this.services = services;
-    rosterTurn = new RandomTurn(state, task);
-    epochTurn = new RandomTurn(state, task);
+    rosterTurn = RandomTurn.prompt(state, task);
+    epochTurn = RandomTurn.prompt(state, task);
+    mendingTurn = RandomTurn.leisurely(state, task);
+    afterRemoval = new AfterRemoval(state, task);
     lookups = new Backoff(task, 150, 5000);
     decreeLookups = new Backoff(task, 150, 30_000);
   }
@@ -85,6 +91,14 @@ final class Rekeyer {
   /** Posts what the authority's word calls for, without waiting for a send. */
   void inspect() {
     inspecting = true;
+  }
+
+  /** Someone waits for the chores, as when the device is about to close. */
+  void hurry() {
+    if (!hurried) {
+      hurried = true;
+      task.in(0);
+    }
   }
 
   private boolean isInspecting() {
@@ -109,15 +123,19 @@ final class Rekeyer {
 
   /** Whether {@link #followRemoval} still needs the devices of all members. */
   boolean needsDevicesFor(SendId removal) {
-    return upload == null || !upload.serves(removal);
+    return !tries.goesAlone(removal) && (upload == null || !upload.serves(removal));
   }
 
   /**
    * Adds the next epoch to a run that closes the others, so that the ward is never without one. If
-   * it cannot wrap, the removal goes alone. False if the run must wait.
+   * it cannot wrap, or rivals keep voiding it, the removal goes alone. False if the run must wait.
    */
   boolean followRemoval(SendId removal, Run run, List<Certificate> found) {
-    boolean mayGo = addEpochAfter(removal, run, found);
+    boolean mayGo = tries.goesAlone(removal) || addEpochAfter(removal, run, found);
+    if (run.opens != null) {
+      tries.onTriedWithEpoch(removal);
+    }
+    afterRemoval.onOwnRemovalSealed();
     followedClosing = run.opens == null ? -1 : run.access().closings();
     return mayGo;
   }
@@ -134,9 +152,11 @@ final class Rekeyer {
       GroupKeys groups = new GroupKeys(state, services.wrapper(), withOwn(found), staysIn(run));
       upload = new GroupUpload(removal, groups, state, task);
     }
-    GroupKeys groups = upload.groups;
     if (upload.stage() == GroupUpload.Stage.STORED) {
-      addEpoch(run, groups.devices(), key -> groups.share(key, staysIn(run)));
+      if (afterRemoval.holdsRivals()) {
+        return false;
+      }
+      addEpoch(run, upload.groups);
     }
     return upload.stage() != GroupUpload.Stage.UNDER_WAY;
   }
@@ -178,7 +198,18 @@ final class Rekeyer {
   }
 
   private boolean mend(Run run) {
-    return keys.owesMending() && isMyTurn() && openEpoch(run);
+    return keys.owesMending() && isTurnToMend() && openEpoch(run);
+  }
+
+  /**
+   * Any next epoch mends as well. And a removal that is on its way would close this one without
+   * passing it on, which calls for another. So a large ward waits for a lull in its epochs.
+   */
+  private boolean isTurnToMend() {
+    View view = state.view();
+    return (hurried || isSmall(view.access()))
+        ? isMyTurn()
+        : mendingTurn.hasComeFor(view.keyring().recent());
   }
 
   private boolean isWorn(View view) {
@@ -273,12 +304,26 @@ final class Rekeyer {
   }
 
   private boolean isMyTurn() {
-    return owesEpoch() || epochTurn.hasComeFor(state.view().access().closings());
+    Access access = state.view().access();
+    return owesEpoch()
+        || ((isSmall(access) || !afterRemoval.holdsSenders())
+            && epochTurn.hasComeFor(access.closings()));
   }
 
   private boolean openEpoch(Run run) {
+    if (owesEpoch() && upload != null && upload.isUsable()) {
+      if (afterRemoval.holdsRemover()) {
+        return false;
+      }
+      afterRemoval.onOwnEpochSealed();
+      return addEpoch(run, upload.groups);
+    }
     List<Certificate> found = devicesOfMembers(run.access().members().keySet());
     return found != null && addEpoch(run, found);
+  }
+
+  private boolean addEpoch(Run run, GroupKeys groups) {
+    return addEpoch(run, groups.devices(), key -> groups.share(key, staysIn(run)));
   }
 
   private boolean addEpoch(Run run, List<Certificate> found) {

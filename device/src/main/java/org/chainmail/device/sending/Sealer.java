@@ -12,6 +12,7 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
+import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -19,6 +20,7 @@ import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +32,34 @@ final class Sealer {
   /** A user who has only just enrolled may be missing from a node's directory for a moment. */
   private static final int LOOKUPS_FOR_A_STRANGER = 3;
 
+  /** In one run. */
+  private static final int MOST_REMOVALS = Limits.RUN_ENTRIES / 2;
+
+  /** More than the body of an epoch's entry. */
+  private static final int EPOCH_BYTES = 2048;
+
+  /** A relay that lies could keep the rest for ever. */
+  private static final long REST_OF_RUN_MILLIS = 3000;
+
   final Rekeyer rekeyer;
+  private final Task task;
   private final ConversationState state;
   private final SendingServices services;
   private final SendOutcomes outcomes;
 
+  /** The last run of changes, if it held several. */
+  private @Nullable Run removals;
+
+  private long restDueMillis = Long.MAX_VALUE;
+
   Sealer(
-      ConversationState state, SendingServices services, SendOutcomes outcomes, Rekeyer rekeyer) {
+      ConversationState state,
+      Task task,
+      SendingServices services,
+      SendOutcomes outcomes,
+      Rekeyer rekeyer) {
     this.state = state;
+    this.task = task;
     this.services = services;
     this.outcomes = outcomes;
     this.rekeyer = rekeyer;
@@ -45,6 +67,9 @@ final class Sealer {
 
   /** Null if something must happen first. That has been set in motion, and will wake the outbox. */
   @Nullable Run seal(List<Outgoing> sends) {
+    if (awaitsRestOfRemovals(sends)) {
+      return null;
+    }
     Run run = new Run(state.view().chain(), services.signer(), state::pledge);
     if (sends.isEmpty()) {
       return rekeyer.doChores(run) ? run : null;
@@ -107,6 +132,7 @@ final class Sealer {
       run.entries.clear();
       return;
     }
+    List<Outgoing> behind = closes ? addRemovals(run, sends.subList(1, sends.size())) : List.of();
     if (closes && !rekeyer.followRemoval(send.id(), run, devices)) {
       run.entries.clear();
       return;
@@ -114,6 +140,9 @@ final class Sealer {
     // Removals can come faster than a distant member could fetch each key.
     run.pushesWraps |= run.opens != null;
     run.sends.add(send);
+    run.sends.addAll(behind);
+    removals = behind.isEmpty() ? null : run;
+    restDueMillis = Long.MAX_VALUE;
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
       Optional<Control> returned =
@@ -133,6 +162,48 @@ final class Sealer {
         addMessages(run, key, sends.subList(1, sends.size()));
       }
     }
+  }
+
+  /**
+   * Adds the removals at the front of the queue, so that one epoch follows them all. Any that could
+   * be refused, or that needs the directory, is left for a run of its own.
+   */
+  private List<Outgoing> addRemovals(Run run, List<Outgoing> queued) {
+    int added = 0;
+    while (added < Math.min(queued.size(), MOST_REMOVALS - 1)
+        && run.access().role().isEmpty()
+        && queued.get(added).stopReason() == null
+        && queued.get(added).intent() instanceof Outgoing.Change(Control.Members change)
+        && onlyRemovesOthers(change)
+        && run.hasRoomFor(change.encode().length + EPOCH_BYTES)
+        && run.add(change) == null) {
+      added++;
+    }
+    return queued.subList(0, added);
+  }
+
+  /** A run is delivered in pieces, of which each ends at a removal. */
+  private boolean awaitsRestOfRemovals(List<Outgoing> sends) {
+    Run run = removals;
+    long head = state.view().head().index();
+    if (run == null
+        || sends.isEmpty()
+        || run.sends.stream().noneMatch(send -> send.id().equals(sends.getFirst().id()))
+        || state.entries(head, head).stream().noneMatch(stored -> run.holds(stored.entry()))) {
+      return false;
+    }
+    restDueMillis = Math.min(restDueMillis, state.steps().nowMillis() + REST_OF_RUN_MILLIS);
+    boolean awaits = state.steps().nowMillis() < restDueMillis;
+    if (awaits) {
+      task.at(restDueMillis);
+    }
+    return awaits;
+  }
+
+  private boolean onlyRemovesOthers(Control.Members change) {
+    return change.equals(new Control.Members(change.removed(), List.of()))
+        && !change.removed().isEmpty()
+        && !change.removed().contains(state.user());
   }
 
   /** A send that has left passed this check then, and may land whatever is decided now. */
@@ -197,10 +268,14 @@ final class Sealer {
     return services.revocations().level().isBelow(Posts.levelFor(post.payload()));
   }
 
+  /** A removal that only shared a run with a stopped one is sent again. */
   private static void addVoid(Run run, List<Outgoing> sends) {
     run.add(Kind.VOID, Hash.ZERO, new Control.Voided().encode());
     sends.stream()
-        .filter(send -> send.stopReason() != null || send.exposed())
+        .filter(
+            send ->
+                send.stopReason() != null
+                    || (send.exposed() && send.intent() instanceof Outgoing.Post))
         .forEach(send -> run.victims.add(send.id()));
   }
 }

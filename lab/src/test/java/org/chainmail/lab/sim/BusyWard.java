@@ -1,8 +1,12 @@
 package org.chainmail.lab.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -12,6 +16,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.store.View;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -21,6 +26,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 
 /** A ward of many admins on the simulated clock, and a count of the work that they do. */
 final class BusyWard {
@@ -34,6 +40,7 @@ final class BusyWard {
   final List<Outcome> outcomes = new ArrayList<>();
   private final SimulatedServers site;
   private final List<DeviceFrame> requests = new ArrayList<>();
+  private final SentWraps wraps = new SentWraps();
   private int begun;
 
   BusyWard(long seed, int adminCount, int porterCount, IntFunction<Machine.Uplink> links) {
@@ -67,11 +74,43 @@ final class BusyWard {
 
   SimulatedDevice enrol(String user, Machine.Uplink link) {
     Machine machine = new Machine(world, user + "-" + world.dice().nextInt(1 << 30), link);
-    return new SimulatedDevice(site, machine, new UserId(user), new SentWraps());
+    return new SimulatedDevice(site, machine, new UserId(user), wraps);
   }
 
   void pass(long millis) {
     world.runFor(Duration.ofMillis(millis));
+  }
+
+  void passUntil(BooleanSupplier condition) {
+    long deadline = world.millis() + 30_000;
+    while (!condition.getAsBoolean()) {
+      assertThat(world.millis()).as("the time by which it should happen").isLessThan(deadline);
+      pass(5);
+    }
+  }
+
+  /** From now on the relay's frames reach it without their wraps. */
+  static void withholdKeysFrom(SimulatedDevice device) {
+    device.setLie(ServerRole.RELAY, frame -> List.of(withoutWraps(frame)));
+  }
+
+  private static byte[] withoutWraps(byte[] bytes) {
+    try {
+      RelayFrame frame = RelayFrame.parseFrom(bytes);
+      return frame.hasKeys()
+          ? frame.toBuilder()
+              .setKeys(frame.getKeys().toBuilder().clearWraps())
+              .build()
+              .toByteArray()
+          : bytes;
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  boolean wasSentAnOpenKey(SimulatedDevice device) {
+    return viewOf(admins.getFirst()).access().openEpochs().keySet().stream()
+        .anyMatch(epoch -> wraps.first(epoch, device.certificate().id()).isPresent());
   }
 
   void send(SimulatedDevice sender) {

@@ -11,7 +11,6 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -99,7 +98,6 @@ class RivalRemovalsTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "removals that still wait")
   void norDoThoseOfAdminsWhoAreFurtherAway() {
     assertQueueStaysShort(200);
   }

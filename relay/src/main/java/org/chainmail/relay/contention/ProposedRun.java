@@ -109,6 +109,11 @@ public record ProposedRun(
     return entries.size() == 1 && firstHeader().kind() == Kind.EPOCH;
   }
 
+  /** Such a run needs no key, so a rival's removal leaves it valid. */
+  boolean onlyChangesMembers() {
+    return entries.stream().allMatch(entry -> entry.header().kind() == Kind.MEMBERS);
+  }
+
   /** Whether it is a removal with the epoch that follows it. */
   boolean replacesEpochs() {
     return firstHeader().kind() == Kind.MEMBERS && entries.getLast().header().kind() == Kind.EPOCH;

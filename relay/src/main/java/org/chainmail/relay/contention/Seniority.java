@@ -33,6 +33,7 @@ final class Seniority {
     final long sinceNanos;
     long holdNanos;
     long seenAtNanos;
+    boolean canBeVoided;
     OptionalLong holdingSinceNanos = OptionalLong.empty();
 
     Trier(ProposedRun run, ChainState chain, long nowNanos) {
@@ -68,6 +69,7 @@ final class Seniority {
       triers.put(run.device(), trier);
     }
     trier.seenAtNanos = nowNanos;
+    trier.canBeVoided = !run.onlyChangesMembers();
     // An epoch by itself is mostly a chore, which its sender drops without a word.
     long shortestNanos = run.onlyOpensAnEpoch() ? 0 : SHORTEST_HOLD_NANOS;
     trier.holdNanos =
@@ -84,7 +86,7 @@ final class Seniority {
     return trier != null && trier.holdingSinceNanos.isPresent();
   }
 
-  /** Whether a removal must wait. */
+  /** Whether a removal must wait. It need not for a run that it would leave valid. */
   boolean holds(ProposedRun removal, ChainState chain, long nowNanos) {
     Trier own = triers.get(removal.device());
     if (own != null) {
@@ -99,7 +101,7 @@ final class Seniority {
       Trier trier = older.getValue();
       if (trier.isStarving(chain)) {
         trier.holdingSinceNanos = OptionalLong.of(trier.holdingSinceNanos.orElse(nowNanos));
-        held = true;
+        held |= trier.canBeVoided;
       }
     }
     return held;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -279,18 +280,18 @@ public final class SimulatedDevice implements Program {
     }
     ConversationId id = Protos.conversation(run.getConversation());
     runWatcher.accept(node, id);
-    // A change does not name its send, but is always the first in the outbox.
-    Optional<SendId> change =
-        Objects.requireNonNull(host).store().pending(id, 1).stream()
-            .filter(first -> !(first.intent() instanceof Outgoing.Post))
+    // A change does not name its send, but a run's changes are always the first in the outbox.
+    Iterator<SendId> changes =
+        Objects.requireNonNull(host).store().pending(id, run.getEntriesCount()).stream()
+            .takeWhile(first -> !(first.intent() instanceof Outgoing.Post))
             .map(Outgoing::id)
-            .findAny();
+            .iterator();
     for (Entry entry : Protos.entries(id, run.getEntriesList())) {
       Optional<SendId> send =
           switch (entry.header().kind()) {
             case MESSAGE -> Optional.ofNullable(MessageBody.sendId(entry));
             case EPOCH, REVOKE, VOID -> Optional.empty();
-            default -> change;
+            default -> changes.hasNext() ? Optional.of(changes.next()) : Optional.empty();
           };
       send.flatMap(Texts::nameOf).ifPresent(name -> recorder.onLeft(name, id));
     }

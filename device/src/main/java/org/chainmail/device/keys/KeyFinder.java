@@ -343,7 +343,7 @@ public final class KeyFinder {
     }
   }
 
-  /** A push or a reply also holds wraps for the user's other devices. */
+  /** A reply may also hold wraps for another of the user's devices. */
   private boolean unwrapAny(
       Hash holder, WrappingKey secret, Function<Hash, List<Wrap>> wrapsFor, Set<Hash> missing) {
     Unwrapper unwrapper =

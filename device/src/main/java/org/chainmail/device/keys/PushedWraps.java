@@ -13,8 +13,12 @@ public final class PushedWraps {
 
   private final LinkedListMultimap<ByteString, Wrap> byEpoch = LinkedListMultimap.create(0);
 
-  public void add(List<Wrap> wraps) {
-    wraps.forEach(wrap -> byEpoch.put(wrap.getEpoch(), wrap));
+  /** A push also holds those of the user's other devices, which must not crowd out its own. */
+  public void add(List<Wrap> wraps, Hash device) {
+    List<ByteString> usable = List.of(Protos.bytes(device), Protos.bytes(Hash.ZERO));
+    wraps.stream()
+        .filter(wrap -> usable.contains(wrap.getDevice()))
+        .forEach(wrap -> byEpoch.put(wrap.getEpoch(), wrap));
     byEpoch.values().subList(0, Math.max(0, byEpoch.size() - KEPT)).clear();
   }
 

@@ -2,17 +2,18 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.client.store.View;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.store.Keyring;
-import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
-import org.chainmail.device.roster.RosterStep;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.relay.Append;
 import org.junit.jupiter.api.Test;
 
 /** How much work a large ward's keys take while its members change faster than a round trip. */
@@ -88,6 +89,21 @@ class KeysUnderChurnTest {
   }
 
   @Test
+  void someoneWithManyDevicesFetchesNoKeyThatWasPushedWhileTheyQueued() {
+    for (int i = 0; i < 7; i++) {
+      ward.enrol(sister.user().name(), BusyWard.away(2));
+    }
+    ward.pass(5000);
+    ward.forgetRequests();
+
+    removeOneEach();
+    ward.pass(30_000);
+
+    assertThat(ward.unsaved()).isZero();
+    assertThat(ward.requests(DeviceFrame::hasFetchKeys)).isZero();
+  }
+
+  @Test
   void thatEpochReachesNobodyWhomAnyOfThemRemoved() {
     List<SimulatedDevice> leavers = ward.admins.subList(ADMINS / 2, ADMINS);
     for (int i = 0; i < leavers.size(); i++) {
@@ -121,9 +137,7 @@ class KeysUnderChurnTest {
       admin.watchRequests(
           frame -> {
             Append run = frame.getAppend();
-            if (run.getEntriesCount() == 1
-                && run.getWrapsCount() > 0
-                && ward.viewOf(admin).access().openEpochs().isEmpty()) {
+            if (run.getEntriesCount() == 1 && run.getWrapsCount() > 0 && ward.viewOf(admin).access().openEpochs().isEmpty()) {
               ward.admins.forEach(each -> each.machine().unplug());
             }
           });

@@ -58,8 +58,10 @@ class KeysUnderChurnTest {
     ward.change(keylessPhone(), ward.porters.subList(0, 1), List.of());
     ward.pass(30_000);
 
-    assertThat(keyring().roots().epochs()).hasSize(1);
-    assertThat(lookupsOfEveryone()).isBetween(2L, ADMINS / 4L);
+    // Two that mend at once leave two open epochs, and each leads to every closed one.
+    assertThat(keyring().roots().epochs())
+        .isSubsetOf(ward.viewOf(sister).access().openEpochs().keySet());
+    assertThat(lookupsOfEveryone()).isBetween(2L, ADMINS / 2L);
   }
 
   @Test

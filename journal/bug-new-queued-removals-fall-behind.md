@@ -20,7 +20,7 @@ So a burst or a slow moment made a queue that hardly shrank. Each removal took t
 
 Slow turns were a wrong guess: they took about a second at most of any run of these with seniority. Receipts that wait for the witness were not tried apart.
 
-**Left.** The queue still grows if removals come faster than one in two round trips (`norDoThoseOfAdminsWhoAreFurtherAway`, a known issue). In the simulation, with admins 70 ms away, it was at times longer than before: 11 against 6.
+**Left.** The queue still grows if removals come faster than one in two round trips (`norDoThoseOfAdminsWhoAreFurtherAway`, [since fixed](major-incident.md)). In the simulation, with admins 70 ms away, it was at times longer than before: 11 against 6.
 A change is still slower than in 0.3.0. It is now [reported only once the witness has synced it](bug-035-removal-done-before-it-is-safe.md), which takes another round trip and the witness's batch of 80 ms.
 
 **Cost.** Messages wait one round trip for such a removal at its first try, and not at its second. [The figures](cost-of-the-fixes.md#a-ward-whose-members-keep-changing) show no clear cost at p99.

@@ -53,7 +53,9 @@ record Dispatcher(DeviceParts parts)
       case RETRY -> onRetry(frame.getRetry().getShard());
       case RESYNC -> onResync(frame.getResync().getShardsList());
       case WELCOME -> parts.sync.onClusterChanged();
-      case KEYS -> parts.conversations.pushedWraps.add(frame.getKeys().getWrapsList(), parts.setup.signer().certificate().id());
+      case KEYS ->
+          parts.conversations.pushedWraps.add(
+              frame.getKeys().getWrapsList(), parts.setup.signer().certificate().id());
       case KEYS_WANTED ->
           named(frame.getKeysWanted().getConversation()).onWanted(frame.getKeysWanted());
       case KEYS_GRANTED -> named(frame.getKeysGranted().getConversation()).keys.fetchAgain();

@@ -2,18 +2,18 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.wire.relay.Append;
-import org.chainmail.device.roster.RosterStep;
-import org.chainmail.client.store.View;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
 
 /** How much work a large ward's keys take while its members change faster than a round trip. */
@@ -139,7 +139,9 @@ class KeysUnderChurnTest {
       admin.watchRequests(
           frame -> {
             Append run = frame.getAppend();
-            if (run.getEntriesCount() == 1 && run.getWrapsCount() > 0 && ward.viewOf(admin).access().openEpochs().isEmpty()) {
+            if (run.getEntriesCount() == 1
+                && run.getWrapsCount() > 0
+                && ward.viewOf(admin).access().openEpochs().isEmpty()) {
               ward.admins.forEach(each -> each.machine().unplug());
             }
           });

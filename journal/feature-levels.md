@@ -34,6 +34,7 @@ connects for one round trip, every few seconds, and shows the closing text as th
 A server counts only while it is connected, since one that is down may come back on the old release. The first count of devices left out those
 with no recorded use. The test with the real 0.4.0 then raised the level without a word about a phone that had just been used: nodes report uses up to 20 s late, and the
 authority saves them once a minute, so a roll loses them. Before a rise, every device now counts until it is known to be new.
+A second figure, those used this week, was dropped for the same reason: it said 0 of phones that had been used a minute before the roll.
 
 0.4.0 refuses a raised folder because the first byte of the directory's file, which every kind of server has, is now the level.
 
@@ -57,6 +58,6 @@ So the aim of 250 ms was **missed** in that run. Three things changed afterwards
 - Drains took up to 24 s, near the 30 s after which a server is killed. The last few connections seem to be of devices that had vanished silently. The wait for them now ends 5 s after the last was asked.
 
 The whole script then ran once at a fiftieth, on a machine as busy. With the new code stopping, the worst seconds were 59 ms for the witness, 248, 133 and 72 ms for the nodes,
-and 59 ms for the authority. With 0.4.0 stopping they were 522 ms for the witness and up to 1,587 ms for a node. That run is too light to stand in for the other.
+and 59 ms for the authority. With 0.4.0 stopping they were 522 ms for the witness and up to 1,587 ms for a node. That run is too light to stand in for the other, and the benchmark called it spoiled, since its host was starved for 9 s.
 
 After a roll of three nodes they hold two thirds, one third and none of the devices. Sending some back would cost as much as another drain, so it was left.

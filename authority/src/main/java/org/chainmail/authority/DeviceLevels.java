@@ -5,7 +5,6 @@ import com.google.common.collect.MultimapBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ final class DeviceLevels {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceLevels.class);
   private static final int FILE_BYTES = 1 << 30;
   private static final int USERS_NAMED = 1000;
-  private static final Duration WEEK = Duration.ofDays(7);
 
   private record Straggler(String user, long lastUsedMillis) {}
 
@@ -82,12 +80,10 @@ final class DeviceLevels {
     return byLevel.keySet().stream().map(level -> describe(level, byLevel.get(level))).toList();
   }
 
-  private Levels.Devices describe(int level, List<Straggler> devices) {
-    long weekAgo = authority.nowMillis() - WEEK.toMillis();
+  private static Levels.Devices describe(int level, List<Straggler> devices) {
     return Levels.Devices.newBuilder()
         .setSupported(level)
         .setCount(devices.size())
-        .setUsedThisWeek((int) devices.stream().filter(it -> it.lastUsedMillis > weekAgo).count())
         .addAllUsers(
             devices.stream()
                 .sorted(Comparator.comparingLong(Straggler::lastUsedMillis).reversed())

@@ -69,8 +69,7 @@ record LevelReport(ClusterStatus status, Optional<LevelSupport> support) {
   }
 
   static String devicesBelow(LevelSupport support, Level level) {
-    return "Devices not known to support %s: %d (%d used this week)."
-        .formatted(level, support.devicesBelow(level), support.usedThisWeekBelow(level));
+    return "Devices not known to support %s: %d.".formatted(level, support.devicesBelow(level));
   }
 
   JsonObject json() {

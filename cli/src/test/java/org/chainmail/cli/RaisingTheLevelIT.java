@@ -69,8 +69,7 @@ class RaisingTheLevelIT {
     new Typed(new ProcessBuilder("cp", "-a", disk.toString(), oldDisk.toString()), folder)
         .succeeds();
     next.onCluster("cluster", "start", "n3").succeeds();
-    assertThat(raise().exitsWith(Exit.ERROR).err())
-        .contains("support level 2: 1 (", "--shut-out 1");
+    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("support level 2: 1.", "--shut-out 1");
     assertThat(next.onCluster("cluster", "level").succeeds().out())
         .contains("Feature level 1.", "Their users: bob.");
 

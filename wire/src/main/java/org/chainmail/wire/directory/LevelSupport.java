@@ -29,10 +29,6 @@ public record LevelSupport(Levels levels) {
     return below(wanted).mapToInt(Levels.Devices::getCount).sum();
   }
 
-  public int usedThisWeekBelow(Level wanted) {
-    return below(wanted).mapToInt(Levels.Devices::getUsedThisWeek).sum();
-  }
-
   /** Not all, if they are thousands. */
   public List<String> usersBelow(Level wanted) {
     return below(wanted).flatMap(it -> it.getUsersList().stream()).distinct().toList();

@@ -54,6 +54,7 @@ that opening. Each dating now says when it began, and the later counts only if t
 - Pledges first went with the reports, and on by the feed. They were lost in the 6 s before a dead owner was missed. They now go to both.
 - With two owners a removal still waited when the device's *own* witness lost power: 12 s or more of silence, and then a first bulletin that waited for the dead
   one's listing. A device now dials another after 2 s, for changes only, since readers come in crowds. A first bulletin does not wait for a silent owner.
+  At first that was judged only as each listing arrived, so a device that came just before the owner was missed still waited. It is now judged again at that moment.
 - Devices knew only the witnesses from their enrolment, so added ones helped only while the authority was up. A bulletin now carries the list's fingerprint.
 
 ## Measurements

@@ -79,6 +79,7 @@ final class DeviceRounds {
   private final Counter turnedAway;
   private final AtomicInteger sessionCount = new AtomicInteger();
   private volatile boolean reachesAll;
+  private long answeringLinks;
   private int lastSession;
   private long ticks;
   private long warnAgainAtTick;
@@ -274,6 +275,14 @@ final class DeviceRounds {
     hurried.clear();
   }
 
+  private void stopWaitingForSilentOwners() {
+    long before = answeringLinks;
+    answeringLinks = routes.links().stream().filter(routes::isAnswering).count();
+    if (answeringLinks < before) {
+      byDevice.values().stream().filter(DeviceSession::waitsInVain).forEach(this::hurry);
+    }
+  }
+
   private void followOwnership() {
     Ownership now = ownership.get();
     if (!now.equals(routes.ownership())) {
@@ -296,6 +305,7 @@ final class DeviceRounds {
       if (ticks % TICKS_PER_DIAL == 0) {
         followOwnership();
         routes.tick();
+        stopWaitingForSilentOwners();
       }
       routes.reroute();
       reachesAll = routes.ownership().isListed() && routes.reachAll();

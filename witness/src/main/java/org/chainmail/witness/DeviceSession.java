@@ -277,12 +277,21 @@ final class DeviceSession implements FrameHandler {
       case LISTED, RESUMED -> {
         listed.set(link.number());
         link.route().share().addTo(dispatch.hasListed() ? newlyListed : newlyResumed);
-        return rounds.routes().links().stream()
-            .allMatch(each -> listed.get(each.number()) || !rounds.routes().isAnswering(each));
+        return hasEveryListingToBeHad();
       }
       case BOOKMARK, READY, KIND_NOT_SET -> {}
     }
     return dispatch.getUrgent();
+  }
+
+  private boolean hasEveryListingToBeHad() {
+    return rounds.routes().links().stream()
+        .allMatch(each -> listed.get(each.number()) || !rounds.routes().isAnswering(each));
+  }
+
+  /** Whether a listing has been kept back for another, which is not coming after all. */
+  boolean waitsInVain() {
+    return !(newlyListed.isEmpty() && newlyResumed.isEmpty()) && hasEveryListingToBeHad();
   }
 
   private void owe(int bytes) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three witnesses, of which two own the ward. */
 class TwoOwnersTest extends DisasterWard {
@@ -60,6 +61,15 @@ class TwoOwnersTest extends DisasterWard {
     world.runFor(Duration.ofSeconds(5));
 
     assertThat(outcomes).hasSize(3).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+
+  /** The device may reach the next witness just before that one misses the first, or just after. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450, 600, 750, 900, 1050})
+  void norDoesItMatterWhenBetweenTwoProbesThePowerFails(int millis) {
+    world.runFor(Duration.ofMillis(millis));
+
+    theLossOfAnyOneStopsNoRemovalAndNoErasure(0, true);
   }
 
   @Test

@@ -2,10 +2,13 @@ package org.chainmail.witness;
 
 import static org.chainmail.witness.WitnessTuning.RECORDS;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +33,9 @@ record DatedHeads(ConversationStore store) {
   private static final int COPIED = 'e'; // conversation, device -> other witnesses' dating
   private static final int DATED = 'w'; // device -> when it was begun, or nothing
 
+  /** Follows a node's name in a head's source. */
+  private static final int COUNTERSIGNED = 2;
+
   boolean isDated(Hash device) {
     return store.facts().get(RECORDS, new Encoder().u8(DATED).hash(device).toBytes()) != null;
   }
@@ -41,7 +47,7 @@ record DatedHeads(ConversationStore store) {
         begunMillis == 0 ? Changes.NOTHING : Longs.toByteArray(begunMillis));
   }
 
-  private long begunMillis(Hash device) {
+  long begunMillis(Hash device) {
     byte[] stored = store.facts().get(RECORDS, new Encoder().u8(DATED).hash(device).toBytes());
     return stored == null || stored.length == 0 ? 0 : Longs.fromByteArray(stored);
   }
@@ -95,7 +101,7 @@ record DatedHeads(ConversationStore store) {
   }
 
   void putCountersigned(UserId node, ConversationId id, Hash device, Head head) {
-    putFirstOrLast(keyOf(HEAD, id, device).name(node.name()).u8(2), head);
+    putFirstOrLast(keyOf(HEAD, id, device).name(node.name()).u8(COUNTERSIGNED), head);
     store.noteNewFact(id);
   }
 
@@ -120,19 +126,27 @@ record DatedHeads(ConversationStore store) {
     }
   }
 
-  /** This witness's own, which {@code mayGrow} or not, merged with the other witnesses'. */
+  /**
+   * This witness's own, which {@code mayGrow} or not, merged with the other witnesses'. What the
+   * authority countersigned was in time, however late this witness heard.
+   */
   Dating get(ConversationId id, Hash device, boolean mayGrow) {
     Dating.Builder own =
         Dating.newBuilder()
             .setDevice(Protos.bytes(device))
             .setBegunMs(begunMillis(device))
             .setOpen(mayGrow);
+    List<ByteString> countersigned = new ArrayList<>();
+    byte[] prefix = keyOf(HEAD, id, device).toBytes();
     store
         .facts()
         .scan(
             RECORDS,
-            keyOf(HEAD, id, device).toBytes(),
-            (_, head) -> {
+            prefix,
+            (key, head) -> {
+              if (isCountersigned(Arrays.copyOfRange(key, prefix.length, key.length), head)) {
+                countersigned.add(Protos.bytes(head));
+              }
               if (!own.getHeadsList().contains(Protos.bytes(head))) {
                 own.addHeads(Protos.bytes(head));
               }
@@ -143,9 +157,26 @@ record DatedHeads(ConversationStore store) {
       Decoder.whole(pledged, "pledge", in -> in.list(Head::read))
           .forEach(head -> own.addPledged(Protos.bytes(encode(head))));
     }
-    return copied(id, device)
-        .map(other -> MergedDatings.of(own.build(), other))
-        .orElseGet(own::build);
+    Dating merged =
+        copied(id, device).map(other -> MergedDatings.of(own.build(), other)).orElseGet(own::build);
+    return merged.toBuilder()
+        .clearHeads()
+        .addAllHeads(ImmutableSet.copyOf(Iterables.concat(merged.getHeadsList(), countersigned)))
+        .build();
+  }
+
+  /** The source of a head that the witness held itself is that head's hash. */
+  private static boolean isCountersigned(byte[] source, byte[] head) {
+    return !Arrays.equals(source, decode(Protos.bytes(head)).hash().bytes())
+        && Decoder.whole(
+            source,
+            "source",
+            in -> {
+              in.name();
+              boolean marked = in.hasMore() && in.u8() == COUNTERSIGNED;
+              in.skipRest();
+              return marked;
+            });
   }
 
   /** Hides from a former member how far the conversation has gone since. */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
@@ -53,7 +53,9 @@ final class DatingCopies {
   private final Map<Connection, Set<Hash>> awaited = new LinkedHashMap<>();
 
   private final Map<Hash, Long> recalledAtNanos = new HashMap<>();
+  private final long startedAtNanos;
   private long linkedAtNanos;
+  private long lastLinkedAtNanos;
 
   DatingCopies(
       DatedHeads heads,
@@ -66,14 +68,17 @@ final class DatingCopies {
     this.signer = signer;
     this.trust = trust;
     this.nanoTime = nanoTime;
+    startedAtNanos = nanoTime.getAsLong();
   }
 
-  void onOpen(Connection node) {
+  /** The datings of {@code latelyDated} may have ended without this node's countersigned heads. */
+  void onOpen(Connection node, List<Hash> latelyDated) {
+    lastLinkedAtNanos = nanoTime.getAsLong();
     if (awaited.isEmpty()) {
-      linkedAtNanos = nanoTime.getAsLong();
+      linkedAtNanos = lastLinkedAtNanos;
     }
     awaited.put(node, new HashSet<>());
-    recalledAtNanos.keySet().stream().sorted().forEach(device -> ask(node, device));
+    Stream.concat(recalledAtNanos.keySet().stream(), latelyDated.stream()).distinct().sorted().forEach(device -> ask(node, device));
     sendUnsent();
   }
 
@@ -118,7 +123,8 @@ final class DatingCopies {
     recalledAtNanos.values().removeIf(at -> now - at > FORGOTTEN_AFTER.toNanos());
     if (!recalledAtNanos.containsKey(device)) {
       if (heads.isDated(device)) {
-        return false;
+        return now - startedAtNanos < PATIENCE.toNanos()
+            || (now - lastLinkedAtNanos < PATIENCE.toNanos() && isAwaited(device));
       }
       recalledAtNanos.put(device, now);
       awaited.keySet().forEach(node -> ask(node, device));
@@ -126,7 +132,11 @@ final class DatingCopies {
     return awaited.isEmpty()
         || now - linkedAtNanos < PATIENCE.toNanos()
         || (now - recalledAtNanos.get(device) < PATIENCE.toNanos()
-            && awaited.values().stream().anyMatch(devices -> devices.contains(device)));
+            && isAwaited(device));
+  }
+
+  private boolean isAwaited(Hash device) {
+    return awaited.values().stream().anyMatch(devices -> devices.contains(device));
   }
 
   private void ask(Connection node, Hash device) {
@@ -135,7 +145,7 @@ final class DatingCopies {
   }
 
   /** True if it wrote anything. */
-  boolean onAnswer(Connection node, UserId name, LastHeads answer, Predicate<Hash> isOpen)
+  boolean onAnswer(Connection node, UserId name, LastHeads answer)
       throws InvalidProtocolBufferException {
     boolean wrote = false;
     for (KeptDating copy : answer.getKeptList()) {
@@ -143,7 +153,7 @@ final class DatingCopies {
       Hash device = Protos.hash(claims.getDevice());
       boolean recalled = recalledAtNanos.containsKey(device);
       if (copy.getWitness().isEmpty()) {
-        if ((recalled || isOpen.test(device)) && isCountersigned(copy)) {
+        if ((recalled || heads.isDated(device)) && isCountersigned(copy)) {
           takeCountersigned(name, device, claims);
           wrote = true;
         }

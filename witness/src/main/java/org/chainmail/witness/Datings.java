@@ -2,6 +2,7 @@ package org.chainmail.witness;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,6 +47,11 @@ final class Datings {
   private static final byte[] PROGRESS = {'V'};
 
   private static final int REVOCATIONS_PER_FRAME = 256;
+
+  /** Bound what a node is asked for whenever it connects. */
+  private static final Duration LATELY = Duration.ofHours(1);
+
+  private static final int LATEST_REVOCATIONS = 256;
 
   private record Progress(long size, long issuedAtMillis) {}
 
@@ -190,7 +196,7 @@ final class Datings {
     boolean wrote = review();
     if (nodes.add(link)) {
       ask(link, open.values().stream().map(Open::revocation).toList());
-      copies.onOpen(link);
+      copies.onOpen(link, latelyDated());
     }
     for (LastHeads.Item item : told.getItemsList()) {
       ConversationId id = Protos.conversation(item.getConversation());
@@ -202,8 +208,17 @@ final class Datings {
         wrote = true;
       }
     }
-    boolean recalled = copies.onAnswer(link, node, told, open::containsKey);
+    boolean recalled = copies.onAnswer(link, node, told);
     return wrote || recalled;
+  }
+
+  private List<Hash> latelyDated() {
+    long size = directory.head().map(RevocationHead::size).orElse(0L);
+    long sinceMillis = clock.millis() - LATELY.toMillis();
+    return directory.revocations(Math.max(0, size - LATEST_REVOCATIONS)).stream()
+        .map(Revocation::certificate)
+        .filter(device -> !open.containsKey(device) && heads.begunMillis(device) > sinceMillis)
+        .toList();
   }
 
   void onClose(Connection link) {

@@ -3,6 +3,7 @@ package org.chainmail.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.chainmail.client.Message;
@@ -35,6 +36,74 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
   @Test
   void anHonestLastMessageStandsThoughTheWitnessHadNoDiskAtTheRevocation() {
     assertTheLastMessageStands(this::revokeWhileTheWitnessHasNoDisk);
+  }
+
+  @Test
+  void theWitnessRemembersALastMessageThroughALossOfPower() {
+    assertTheLastMessageStands(
+        device -> {
+          site.witnesses().forEach(witness -> witness.machine().cutPower());
+          site.witnesses().forEach(SimulatedWitness::start);
+          List<Runnable> undoings = cutTheRelayFromTheAuthority();
+          device.revoke();
+          world.runFor(Duration.ofSeconds(20));
+          undoings.forEach(Runnable::run);
+        });
+  }
+
+  @Test
+  void itStandsThoughTheWitnessLostPowerBeforeANodeAnsweredIt() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    assertTheLastMessageStands(
+        device -> {
+          List<Runnable> undoings = revokeAndStartTheWitnessesOutOfTheRelaysReach(device);
+          world.runFor(Duration.ofSeconds(2));
+          site.witnesses().forEach(witness -> witness.machine().cutPower());
+          undoings.forEach(Runnable::run);
+          site.witnesses().forEach(SimulatedWitness::start);
+        });
+  }
+
+  @Test
+  void itStandsThoughTheWitnessGaveUpWaitingForTheNodes() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    assertTheLastMessageStands(
+        device -> {
+          List<Runnable> undoings = revokeAndStartTheWitnessesOutOfTheRelaysReach(device);
+          world.runFor(Duration.ofSeconds(20));
+          undoings.forEach(Runnable::run);
+          world.runFor(Duration.ofMinutes(1));
+        });
+  }
+
+  @Test
+  void itStandsThoughTheWitnessThatHeardFirstReachedNoNodeAndIsDownAgain() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedWitness first = site.witnesses().getFirst();
+    assertTheLastMessageStands(
+        device -> {
+          device.revoke();
+          settle();
+          site.relay().nodes().forEach(node -> node.machine().cutWayTo(first.machine()));
+          first.start();
+          settle();
+          site.witnesses().getLast().start();
+          world.runFor(Duration.ofMinutes(1));
+          first.machine().kill();
+          world.runFor(Duration.ofMinutes(1));
+        });
+  }
+
+  /** Only what the authority has countersigned then shows the last message. */
+  private List<Runnable> revokeAndStartTheWitnessesOutOfTheRelaysReach(SimulatedDevice device) {
+    device.revoke();
+    settle();
+    List<Runnable> undoings = new ArrayList<>();
+    for (SimulatedWitness witness : site.witnesses()) {
+      site.relay().nodes().forEach(it -> undoings.add(it.machine().cutWayTo(witness.machine())));
+      witness.start();
+    }
+    return undoings;
   }
 
   @Test

@@ -18,7 +18,6 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Patience;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
-import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Audience;
@@ -219,9 +218,11 @@ abstract class DeviceAction extends Action {
 
   /** Warns of anything wrong with the conversation. An alarm outranks the given exit status. */
   final int conclude(Conversation conversation, int exitStatus) {
-    Optional<Status> status = stored(conversation).map(Summary::status);
-    status.ifPresent(known -> Wording.warnings(known).forEach(this::tell));
-    return status.isPresent() && status.get().state().accuses() ? Exit.ALARM : exitStatus;
+    Optional<Summary> summary = stored(conversation);
+    summary.ifPresent(known -> Wording.warnings(known).forEach(this::tell));
+    return summary.isPresent() && summary.get().status().state().accuses()
+        ? Exit.ALARM
+        : exitStatus;
   }
 
   /** Says who will not get what is written there. What was saved is saved whatever this finds. */

@@ -218,7 +218,7 @@ final class Playback implements DeviceListener {
       if (status.state() == Status.State.FORKED) {
         return;
       }
-      List<String> warnings = Wording.warnings(status);
+      List<String> warnings = Wording.warnings(summary);
       if (!warnings.equals(warned)) {
         warnings.forEach(warn);
         warned = warnings;

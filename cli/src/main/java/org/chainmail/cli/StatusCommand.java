@@ -59,7 +59,7 @@ final class StatusCommand extends DeviceAction {
                       all.stream().filter(each -> each.successor().isEmpty()).toList()));
     }
     for (Summary summary : all) {
-      Wording.ownWarnings(summary.status())
+      Wording.ownWarnings(summary)
           .forEach(warning -> tell(Wording.shortId(summary.id()) + ": " + warning));
     }
     all.stream().findFirst().flatMap(any -> Wording.staleList(any.status())).ifPresent(this::tell);
@@ -102,7 +102,7 @@ final class StatusCommand extends DeviceAction {
         new Successors(device, device.conversationsNamed(summary.id().toString()).join())
             .of(summary);
     print(detail(summary, successors), json(summary));
-    Wording.warnings(summary.status()).forEach(this::tell);
+    Wording.warnings(summary).forEach(this::tell);
     tellOfAudience(conversation);
     return exitStatus(List.of(summary), caughtUp);
   }

@@ -136,8 +136,9 @@ final class Wording {
   }
 
   /** What a reader must know before acting on the conversation. */
-  static List<String> warnings(Status status) {
-    return Stream.concat(ownWarnings(status).stream(), staleList(status).stream()).toList();
+  static List<String> warnings(Summary summary) {
+    return Stream.concat(ownWarnings(summary).stream(), staleList(summary.status()).stream())
+        .toList();
   }
 
   /** It concerns the whole device. */
@@ -154,7 +155,8 @@ final class Wording {
     return epochMillis.isPresent() ? Instant.ofEpochMilli(epochMillis.getAsLong()) : null;
   }
 
-  static List<String> ownWarnings(Status status) {
+  static List<String> ownWarnings(Summary summary) {
+    Status status = summary.status();
     List<String> warnings = new ArrayList<>();
     if (status.state().accuses()) {
       status.alarms().forEach(alarm -> warnings.add("TAMPER ALARM: " + of(alarm)));
@@ -168,11 +170,14 @@ final class Wording {
         .ifPresent(
             gap ->
                 warnings.add(
-                    "%s: entries %d to %d were saved, and the relay has not supplied them. Sends wait."
+                    "%s: entries %d to %d were saved, and the relay has not supplied them. %s"
                         .formatted(
                             gap.overdue() ? "MESSAGES MISSING" : "Behind",
                             gap.from(),
-                            gap.through())));
+                            gap.through(),
+                            summary.restore().isPresent()
+                                ? "A restore lost them, so they come back only when a device that has them is online."
+                                : "Sends wait.")));
     status.waitingFor().stream()
         .filter(wait -> wait != Status.Wait.RELAY)
         .forEach(wait -> warnings.add("Waiting for " + wait.explanation() + "."));

@@ -36,7 +36,10 @@ public record Status(
     CONFIRMED,
     /** The chain checks, but nobody has confirmed it lately. */
     UNCONFIRMED,
-    /** A receipt shows entries that the relay has not supplied. Sends wait. */
+    /**
+     * A receipt shows entries that the relay has not supplied. Sends wait, unless a restore has
+     * closed this part.
+     */
     BEHIND,
     BROKEN_LINK,
     /** The conversation is frozen. An admin can continue it in a successor. */

@@ -78,7 +78,10 @@ final class DatingCopies {
       linkedAtNanos = lastLinkedAtNanos;
     }
     awaited.put(node, new HashSet<>());
-    Stream.concat(recalledAtNanos.keySet().stream(), latelyDated.stream()).distinct().sorted().forEach(device -> ask(node, device));
+    Stream.concat(recalledAtNanos.keySet().stream(), latelyDated.stream())
+        .distinct()
+        .sorted()
+        .forEach(device -> ask(node, device));
     sendUnsent();
   }
 
@@ -131,8 +134,7 @@ final class DatingCopies {
     }
     return awaited.isEmpty()
         || now - linkedAtNanos < PATIENCE.toNanos()
-        || (now - recalledAtNanos.get(device) < PATIENCE.toNanos()
-            && isAwaited(device));
+        || (now - recalledAtNanos.get(device) < PATIENCE.toNanos() && isAwaited(device));
   }
 
   private boolean isAwaited(Hash device) {

@@ -21,8 +21,8 @@ and shown on one phone that is now off. The sender's device sees the same in bot
 So it says that the fate is unknown, and that the author should look and write it again. It still becomes saved if it is handed back. Asking every member's every device would decide it, but only if none is lost.
 
 **A copied folder that meets an erased message** is not of this kind. A hash of the send's id in the entry's header would decide it. That changes the format of every entry, and was not attempted.
-Instead the nonce now follows from a secret of the device and from all that is sealed, so the copy can seal its send again and compare hashes (`OwnBodies`).
-Storing a nonce with the send was rejected: two copies that dated it differently would use it twice. Deriving it from the epoch's key would let any member test guesses at an erased message; now only the sender's own device can.
-The cost is one more HMAC for each send, which was not measured. If the two copies date the message differently, its fate is still unknown.
+Commit 8f5a9891 tried another way, which passed the test: the nonce followed from a secret of the device and from all that was sealed, so the copy could seal its send again and compare hashes.
+It was undone. Whoever had the sender's unlocked device could then confirm a guess at her erased message, and clinical messages are short. That weakened erasure for everyone, to spare a copied folder an honest "unknown".
+Storing a nonce with the send was rejected too: two copies that dated it differently would use it twice. Left to try: a random secret for each send, deleted with it.
 
-**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told, and that the copy knows its send.
+**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told. The copied folder's test is expected to fail.

@@ -51,38 +51,14 @@ public final class MessageBody {
       RandomGenerator random) {
     byte[] nonce = new byte[Aead.NONCE_BYTES];
     random.nextBytes(nonce);
-    return seal(epoch, conversation, device, letter.id(), plaintextOf(letter), nonce);
-  }
-
-  /**
-   * With a nonce that follows from a secret of the device, and from all that is sealed. So a copy
-   * of the device makes the same body of the same letter, and no two letters share a nonce.
-   */
-  public static byte[] sealRepeatably(
-      EpochKey epoch, ConversationId conversation, Hash device, Letter letter, byte[] secret) {
-    byte[] plaintext = plaintextOf(letter);
-    byte[] all =
-        Bytes.concat(
-            epoch.commitment().bytes(), context(conversation, device, letter.id()), plaintext);
-    byte[] nonce = Arrays.copyOf(Primitives.hmacSha256(secret, all), Aead.NONCE_BYTES);
-    return seal(epoch, conversation, device, letter.id(), plaintext, nonce);
-  }
-
-  private static byte[] seal(
-      EpochKey epoch,
-      ConversationId conversation,
-      Hash device,
-      SendId id,
-      byte[] plaintext,
-      byte[] nonce) {
-    byte[] context = context(conversation, device, id);
+    byte[] context = context(conversation, device, letter.id());
     byte[] key = derive(epoch, device, nonce);
     return Bytes.concat(
-        id.bytes(),
+        letter.id().bytes(),
         MARKER,
         nonce,
         Purpose.MESSAGE_KEY.hash(key).bytes(),
-        Primitives.chaChaPolyEncrypt(key, nonce, context, plaintext));
+        Primitives.chaChaPolyEncrypt(key, nonce, context, plaintextOf(letter)));
   }
 
   /** Empty if the entry's sender did not seal a letter in this epoch. */

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Letter;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.EpochKey;
@@ -254,7 +255,10 @@ final class Sealer {
         return;
       }
       Letter letter = outcomes.letterOf(send, post, isDateUnchecked(send));
-      run.add(Kind.MESSAGE, key.commitment(), new OwnBodies(state).seal(key, letter));
+      run.add(
+          Kind.MESSAGE,
+          key.commitment(),
+          MessageBody.seal(key, state.id(), state.device(), letter, state.steps().secrets()));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Notice;
@@ -134,7 +133,6 @@ final class SendOutcomes {
       report(send);
       return;
     }
-    new OwnBodies(state).prepare();
     ClockErrors.onWriting(reading.errorMillis().stream().boxed().findAny(), store);
     long now = state.steps().wallMillis();
     send =
@@ -337,7 +335,7 @@ final class SendOutcomes {
     return null;
   }
 
-  /** Only the body names its send, and the other copy may have dated or sealed it otherwise. */
+  /** The other copy chose the body, and nothing but the body names its send. */
   private static boolean mayBeErasedAs(Outgoing send, StoredEntry stored) {
     return stored.entry().isErased()
         && send.intent() instanceof Outgoing.Post post
@@ -361,18 +359,12 @@ final class SendOutcomes {
                   .orElse(true);
       case Outgoing.Post post ->
           send.id().equals(MessageBody.sendId(entry))
-              || post.bodies().contains(entry.header().bodyHash())
-              || (entry.isErased() && isInherited(send) && wasSealedByCopy(send, post, entry));
+              || post.bodies().contains(entry.header().bodyHash());
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()
               && Arrays.equals(control.encode(), asQueued(Control.of(entry)).encode());
     };
-  }
-
-  private boolean wasSealedByCopy(Outgoing send, Outgoing.Post post, Entry erased) {
-    return Stream.of(false, true)
-        .anyMatch(unchecked -> new OwnBodies(state).wasIn(erased, letterOf(send, post, unchecked)));
   }
 
   private static Control asQueued(Control sealed) {

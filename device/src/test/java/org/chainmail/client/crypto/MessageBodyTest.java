@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.IvParameterSpec;
@@ -16,7 +14,6 @@ import javax.crypto.spec.SecretKeySpec;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
-import org.chainmail.client.Spans;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.device.TestAuthority;
 import org.chainmail.protocol.Certificate;
@@ -113,29 +110,6 @@ class MessageBodyTest {
         .isEmpty();
     assertThat(MessageBody.open(new Disclosure(Disclosure.Kind.MESSAGE_KEY, other), underOther))
         .isEmpty();
-  }
-
-  @Test
-  void aRepeatableNonceChangesWithEverythingThatIsSealed() {
-    byte[] own = Entropy.bytes(32);
-    Payload hi = letter.payload();
-    byte[] first = MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, own);
-    List<byte[]> bodies = new ArrayList<>(List.of(first));
-    for (Letter other :
-        List.of(
-            new Letter(SendId.random(), 0x0102, 3, hi),
-            new Letter(letter.id(), 0x0103, 3, hi),
-            new Letter(letter.id(), 0x0102, 3, Spans.NONE, false, true, hi),
-            new Letter(letter.id(), 0x0102, 3, Payload.ofText("ho")))) {
-      bodies.add(MessageBody.sealRepeatably(epoch, ward, ann.id(), other, own));
-    }
-    ConversationId successor = ConversationId.foundedBy(7, new byte[2]);
-    bodies.add(MessageBody.sealRepeatably(epoch, successor, ann.id(), letter, own));
-    bodies.add(MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, Entropy.bytes(32)));
-
-    assertThat(MessageBody.sealRepeatably(epoch, ward, ann.id(), letter, own)).isEqualTo(first);
-    assertThat(MessageBody.open(epoch, entry(first))).contains(letter);
-    assertThat(bodies).map(it -> HexFormat.of().formatHex(it, 24, 36)).doesNotHaveDuplicates();
   }
 
   private byte[] bodyOf(byte[] committedTo, byte[] encryptedUnder) throws Exception {

@@ -271,8 +271,6 @@ class FoundBySimulationTest extends SimulatedWard {
                     Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
     settle();
     doctor.backUp();
-    // The original dates it otherwise, so the copy cannot work out which body it sent.
-    doctor.run(it -> it.conversation(ward).backdate(id, Duration.ofSeconds(1)));
     doctor.run(DeviceCore::resume);
     settle();
     change(sister, new Control.Erase(2));

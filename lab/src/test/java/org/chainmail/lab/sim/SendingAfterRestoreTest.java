@@ -48,6 +48,7 @@ class SendingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "what the copy says of it")
   void aCopyOfAFolderKnowsThatItsSendLandedThoughItHasBeenErased() {
     suspend(doctor);
     SendId id = queue(doctor, "stop dose");

@@ -124,11 +124,17 @@ class RaisingTheLevelIT {
   }
 
   private void anOldDeviceIsToldToUpdateAndLosesNothing() {
-    assertThat(
-            last.as("bob", "send", chat, "kept", "--wait=10", "--expiry=3600")
-                .exitsWith(Exit.PENDING)
-                .err())
-        .contains("UPDATE CHAINMAIL");
+    // The last release gives the reason only if its wait ends between a refusal and its next try.
+    String id = "--id=" + "ab".repeat(16);
+    await()
+        .atMost(Typed.PATIENCE)
+        .pollInSameThread()
+        .until(
+            () ->
+                last.as("bob", "send", chat, "kept", id, "--wait=10", "--expiry=3600")
+                    .exitsWith(Exit.PENDING)
+                    .err(),
+            said -> said.contains("UPDATE CHAINMAIL"));
     next.as("bob", "outbox", chat).succeeds();
     for (String device : List.of("bob", "alice")) {
       assertThat(Ward.texts(next.read(device, chat)))

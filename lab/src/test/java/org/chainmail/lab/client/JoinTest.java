@@ -72,7 +72,12 @@ class JoinTest {
     saved(joined.send("hello"));
     tablet.close();
     Device reopened = hospital.open(Device.at(home));
-    assertThat(messages(reopened, ward)).hasSize(3131).isEqualTo(messages(writer, ward));
+    // Whether a device had a message at once is its own knowledge.
+    assertThat(messages(reopened, ward))
+        .hasSize(3131)
+        .usingRecursiveComparison()
+        .ignoringFields("cameAtOnce")
+        .isEqualTo(messages(writer, ward));
   }
 
   @Test

@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * A test of the right behaviour, which is expected to fail because of a bug that the README lists.
- * It runs like any other. Failing for another reason breaks the build, and so does passing.
+ * A test of the right behaviour, which is expected to fail because of a known issue. It runs like
+ * any other. Failing for another reason breaks the build, and so does passing.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

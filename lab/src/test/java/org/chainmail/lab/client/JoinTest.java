@@ -9,6 +9,7 @@ import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.texts;
 import static org.chainmail.lab.client.Hospital.withoutWitness;
 
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
@@ -72,12 +74,23 @@ class JoinTest {
     saved(joined.send("hello"));
     tablet.close();
     Device reopened = hospital.open(Device.at(home));
-    // Whether a device had a message at once is its own knowledge.
     assertThat(messages(reopened, ward))
         .hasSize(3131)
-        .usingRecursiveComparison()
-        .ignoringFields("cameAtOnce")
-        .isEqualTo(messages(writer, ward));
+        .zipSatisfy(messages(writer, ward), JoinTest::assertSame);
+  }
+
+  /** Whether a device had a message at once is its own knowledge. */
+  private static void assertSame(Message fetched, Message written) {
+    for (RecordComponent part : Message.class.getRecordComponents()) {
+      if (!part.getName().equals("cameAtOnce")) {
+        assertThat(fetched)
+            .satisfies(
+                it ->
+                    assertThat(part.getAccessor().invoke(it))
+                        .as(part.getName())
+                        .isEqualTo(part.getAccessor().invoke(written)));
+      }
+    }
   }
 
   @Test

@@ -12,4 +12,4 @@
 
 **Cost.** `continue` is reported as done only once the witness keeps it.
 
-**Left.** If the witness has lost that founding too, and its holders are offline, nobody can know of it, and the ward gets a successor. Both take messages once the founding is back. `norDoesItSplitIfTheWitnessHasLostThatFoundingToo` is expected to fail.
+**Left.** If the witness has lost that founding too, and its holders are offline, nobody can know of it, and the ward gets a successor. See [what happens once the founding is back](split-by-a-restore.md).

@@ -75,5 +75,5 @@ Changes took 0.7 s at most, and there was no violation (one run). A cluster of 0
 ## Left
 
 When both owners are down or empty, the limits of a single witness return. Three tests that are expected to fail show them. For one, a ward that was continued
-by hand and splits, a device could refuse sends in the continuation once it knows of both. That was not built. A member who was left out of a long-lived
+by hand and splits, a device could refuse sends in the continuation once it knows of both. That is safe only in [a narrow case](split-by-a-restore.md). A member who was left out of a long-lived
 continuation could found the rival, and so close the true ward.

@@ -31,7 +31,7 @@ import org.chainmail.protocol.UserId;
  * @param duty the on-call role that it is with, if any
  * @param restore the authority's word that the relay was restored, if that closed this conversation
  * @param successor where it then goes on, once anybody has written. Sends and changes lead there
- * @param rivals other conversations in which admins have continued the same one by hand
+ * @param rivals other conversations in which the same ward goes on, after it was continued by hand
  */
 public record Summary(
     ConversationId id,

@@ -1,12 +1,13 @@
 package org.chainmail.device.chain;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
@@ -68,7 +69,8 @@ public final class Continuations {
 
   /**
    * The newest parts of the user's other conversations that continue the same one as this. The two
-   * branches of a fork can have different admins, and nothing shows which of them is right.
+   * branches of a fork can have different admins, and nothing shows which of them is right. A restore
+   * can also hide a continuation until the old part has a successor.
    */
   public static List<View> rivalsOf(ConversationState state) {
     List<View> siblings = siblingsOf(state);
@@ -82,17 +84,75 @@ public final class Continuations {
     if (state.view().origin().predecessor().isEmpty()) {
       return List.of();
     }
-    DeviceStore store = state.store();
-    ConversationId first = Iterables.getFirst(state.parts().before(state.id()), state.id());
-    List<Citing> all = all(store);
-    return all.stream()
-        .filter(own -> own.successor.equals(first))
+    List<Citing> byHand = all(state.store());
+    if (byHand.isEmpty()) {
+      return List.of();
+    }
+    List<ConversationId> own = new ArrayList<>(state.parts().before(state.id()));
+    own.add(state.id());
+    return own.stream()
+        .flatMap(part -> citedBy(part, state).stream())
         .flatMap(
-            own -> all.stream().filter(other -> other.old.equals(own.old) && !other.equals(own)))
-        .filter(other -> !isByStranger(other, state))
-        .map(other -> store.view(state.parts().line(other.successor).getLast()))
+            old -> {
+              List<Citing> others = byHand.stream().filter(each -> each.old.equals(old)).toList();
+              // Of two that follow a restore, one displaces the other.
+              return others.stream().anyMatch(each -> own.contains(each.successor))
+                  ? Stream.concat(others.stream(), afterRestore(old, state.store()))
+                  : others.stream();
+            })
+        .filter(other -> !own.contains(other.successor) && !isByStranger(other, state))
+        .map(other -> state.store().view(state.parts().line(other.successor).getLast()))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private static Optional<ConversationId> citedBy(ConversationId part, ConversationState state) {
+    return Optional.ofNullable(part.equals(state.id()) ? state.view() : state.store().view(part))
+        .flatMap(view -> view.origin().predecessor())
+        .map(Control.Predecessor::conversation);
+  }
+
+  /** A device that knows the old part to be forked may never check a claim. */
+  private static Stream<Citing> afterRestore(ConversationId old, DeviceStore store) {
+    KnownSuccessor known = KnownSuccessor.of(old, store);
+    return known
+        .successor()
+        .map(Stream::of)
+        .orElseGet(() -> known.claims().stream().map(KnownSuccessor.Claim::id).distinct())
+        .map(next -> new Citing(old, next));
+  }
+
+  /**
+   * Whether a continuation that a restore has closed should refuse its sends rather than go on,
+   * since the same people, with the same rights, go on in the old part's successor. With any other
+   * roster, someone whom it had left out could close the true ward.
+   */
+  public static boolean givesWay(ConversationState closed) {
+    View view = closed.view();
+    DeviceStore store = closed.store();
+    return view.origin()
+            .predecessor()
+            .filter(cited -> cited.notice().isEmpty())
+            .flatMap(cited -> closed.parts().successorOf(cited.conversation()))
+            .map(next -> store.view(closed.parts().line(next).getLast()))
+            .filter(other -> isInUse(other, closed.user()) && seatsIn(other).equals(seatsIn(view)))
+            .filter(other -> of(other, store).isEmpty())
+            .isPresent()
+        && !LostHolds.binds(view, store)
+        && store.pending(closed.id(), Integer.MAX_VALUE).stream()
+            .allMatch(Continuations::canBeWrittenElsewhere);
+  }
+
+  private static List<Control.Seat> seatsIn(View part) {
+    return part.access().members().keySet().stream()
+        .map(user -> new Control.Seat(user, part.access().isAdmin(user)))
+        .toList();
+  }
+
+  /** A correction, a hold or an erasure means something only in its own history. */
+  private static boolean canBeWrittenElsewhere(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post
+        && Content.citationIn(post.payload()).isEmpty();
   }
 
   /** Anyone can cite a predecessor. */

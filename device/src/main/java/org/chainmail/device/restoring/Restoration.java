@@ -374,7 +374,11 @@ public final class Restoration implements ActiveConversation.Restorer {
     String title = Titles.toPassOn(view, store).orElse(null);
     boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
     boolean wanted = terms == Control.Predecessor.Terms.REPLACING || lacksSuccessor(known);
-    if (wanted && (removed || continued || Continuations.of(view, store).isPresent())) {
+    if (wanted
+        && (removed
+            || continued
+            || Continuations.of(view, store).isPresent()
+            || Continuations.givesWay(state))) {
       if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().diversion().endThoseThatStay()) {
         old.outbox().diversion().refuseAll(removed ? Refusal.NOT_A_MEMBER : Refusal.CONTINUED);
       }

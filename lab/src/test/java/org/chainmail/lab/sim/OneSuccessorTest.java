@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
@@ -80,7 +81,6 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the conversations that take messages")
   void norDoesItSplitIfTheWitnessHasLostThatFoundingToo() {
     writeInBothAfter(this::wipeWitnesses);
 
@@ -104,12 +104,137 @@ class OneSuccessorTest extends DisasterWard {
         .hasAtLeastOneElementOfType(Outcome.Saved.class);
   }
 
+  @Test
+  void whatWasSavedInEitherHalfStaysAndEachPointsToTheOther() {
+    ConversationId byHand = splitAfter(id -> post(sister, id, Content.of("give dose"), PATIENT));
+
+    post(nurse, byHand, Content.of("given"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.CONTINUED));
+    for (SimulatedDevice member : List.of(sister, doctor, nurse)) {
+      assertThat(rivalsOn(member, newestOn(member))).containsExactly(byHand);
+      assertThat(rivalsOn(member, byHand)).containsExactly(newestOn(member));
+      assertThat(wordsOn(member)).containsExactly("we go on");
+      assertThat(messagesOn(member, byHand))
+          .map(RestorableWard::words)
+          .containsExactly("give dose");
+    }
+  }
+
+  @Test
+  void aMessageInTheHalfThatGaveWayCanStillBeCorrected() {
+    ConversationId byHand = splitAfter(id -> post(sister, id, Content.of("give dose"), PATIENT));
+
+    Content correction = Content.of("stop dose").correcting(messagesOn(sister, byHand).getFirst());
+    post(sister, byHand, correction, PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void halvesWithOtherMembersBothGoOnAndWarnUntilOneIsRetired(boolean retiresHers) {
+    SimulatedDevice porter = enrol("porter");
+    settle();
+    suspend(porter);
+    ConversationId byHand = splitAfter(id -> seat(porter, id));
+    wake(porter);
+    post(porter, byHand, Content.of("bed is ready"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    ConversationId hers = summaryOn(nurse, byHand).successor().orElseThrow();
+    ConversationId his = newestOn(nurse);
+    for (SimulatedDevice member : List.of(sister, doctor, nurse)) {
+      assertThat(rivalsOn(member, hers)).containsExactly(his);
+      assertThat(rivalsOn(member, his)).containsExactly(hers);
+    }
+    ConversationId retired = retiresHers ? hers : his;
+    ConversationId kept = retiresHers ? his : hers;
+
+    sister.run(it -> it.conversation(retired).retire(it.newSendId(), SendWatcher.NONE));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(nurse, retired).members()).doesNotContainKey(nurse.user());
+    assertThat(summaryOn(nurse, kept).members()).containsKey(nurse.user());
+    assertThat(rivalsOn(nurse, kept)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eitherHalfCanBeRetiredAfterOneGaveWayAndTheOtherTakesMessages(boolean retiresHers) {
+    ConversationId hers = splitAfter(_ -> {});
+    ConversationId retired = retiresHers ? hers : newestOn(nurse);
+    ConversationId kept = retiresHers ? newestOn(nurse) : hers;
+
+    sister.run(it -> it.conversation(retired).retire(it.newSendId(), SendWatcher.NONE));
+    world.runFor(Duration.ofMinutes(1));
+    post(nurse, kept, Content.of("given"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(rivalsOn(nurse, kept)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the rivals that the newcomer is warned of")
+  void someoneWhoIsInOnlyOneHalfIsWarnedToo() {
+    SimulatedDevice porter = enrol("porter");
+    settle();
+    suspend(porter);
+    ConversationId byHand = splitAfter(id -> seat(porter, id));
+    wake(porter);
+    post(porter, byHand, Content.of("bed is ready"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(rivalsOn(porter, summaryOn(porter, byHand).successor().orElseThrow()))
+        .as("the rivals that the newcomer is warned of")
+        .containsExactly(newestOn(doctor));
+  }
+
+  @Test
+  void anOutsiderWhoCitesTheWardIsNoRivalOfItsRestoredPart() {
+    SimulatedDevice outsider = enrol("porter");
+    restore(relay.backUp());
+    post(doctor, Content.of("we go on"));
+    foundCitingTheWard(outsider);
+
+    assertThat(nurse.recorder().heardOf()).hasSize(3);
+    assertThat(rivalsOn(nurse, newestOn(nurse))).isEmpty();
+  }
+
+  private void seat(SimulatedDevice newcomer, ConversationId part) {
+    Control addition =
+        new Control.Members(List.of(), List.of(new Control.Seat(newcomer.user(), false)));
+    sister.run(it -> it.conversation(part).change(addition, it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  private List<ConversationId> rivalsOn(SimulatedDevice device, ConversationId part) {
+    return summaryOn(device, part).rivals().stream().map(Summary.Rival::id).toList();
+  }
+
   private void writeInBothAfter(Runnable loss) {
+    ConversationId byHand = loseAContinuation(_ -> {}, loss);
+
+    post(sister, byHand, Content.of("give dose"), PATIENT);
+    post(doctor, Content.of("stop dose"));
+    world.runFor(Duration.ofMinutes(1));
+  }
+
+  private ConversationId splitAfter(Consumer<ConversationId> inContinuation) {
+    return loseAContinuation(inContinuation, this::wipeWitnesses);
+  }
+
+  /** The doctor writes in the ward before the sister is back with what she had founded. */
+  private ConversationId loseAContinuation(Consumer<ConversationId> inContinuation, Runnable loss) {
     List<Long> backup = relay.backUp();
     suspend(doctor, nurse);
     foundCitingTheWard(sister);
     ConversationId byHand =
         sister.recorder().heardOf().stream().filter(id -> !id.equals(ward)).findAny().orElseThrow();
+    inContinuation.accept(byHand);
     switchOff(sister);
     loss.run();
     restore(backup);
@@ -118,10 +243,7 @@ class OneSuccessorTest extends DisasterWard {
     sister.start();
     world.runFor(Duration.ofMinutes(1));
     outcomes.clear();
-
-    post(sister, byHand, Content.of("give dose"), PATIENT);
-    post(doctor, Content.of("stop dose"));
-    world.runFor(Duration.ofMinutes(1));
+    return byHand;
   }
 
   @Test

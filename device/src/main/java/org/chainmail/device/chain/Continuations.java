@@ -69,8 +69,8 @@ public final class Continuations {
 
   /**
    * The newest parts of the user's other conversations that continue the same one as this. The two
-   * branches of a fork can have different admins, and nothing shows which of them is right. A restore
-   * can also hide a continuation until the old part has a successor.
+   * branches of a fork can have different admins, and nothing shows which of them is right. A
+   * restore can also hide a continuation until the old part has a successor.
    */
   public static List<View> rivalsOf(ConversationState state) {
     List<View> siblings = siblingsOf(state);

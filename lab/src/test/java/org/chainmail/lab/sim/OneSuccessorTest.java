@@ -178,6 +178,28 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
+  void aHalfThatIsUnderAHoldDoesNotGiveWay() {
+    SimulatedDevice keeper = enrol("keeper");
+    site.authority().nameKeeper(Optional.of(keeper.user()));
+    settle();
+    ConversationId byHand =
+        splitAfter(
+            id -> {
+              keeper.run(
+                  it ->
+                      it.conversation(id).change(new Control.Hold(true), it.newSendId(), noted()));
+              world.runFor(Duration.ofMinutes(1));
+              assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+              switchOff(keeper);
+            });
+
+    post(nurse, byHand, Content.of("given"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   @KnownIssue(failsAt = "the rivals that the newcomer is warned of")
   void someoneWhoIsInOnlyOneHalfIsWarnedToo() {
     SimulatedDevice porter = enrol("porter");

@@ -80,3 +80,20 @@ The same on `c58757ad`, with no violation and none called spoiled:
 | `c58757ad` | 29.5, 28.7, 29.0 | 226, 135, 143 | 346, 260, 234 | 3.65, 3.40, 3.45 | 0.54, 0.50, 0.51 |
 
 That is about 1 ms at the median and half as much again of the witness's processors. The relay's ranges overlap, as do those of the p99.
+
+## The fixes after 0.4.0
+
+`./chainmail bench workloads/short-shift.json --scale 0.25 --history-cap 2000 --no-rehearsal`, three runs each, in turn, on 32 cores that ran nothing else. Every run checked all 614,990 messages, with no violation.
+
+| | 0.4.0 (b7c66746) | 76607af1 |
+|---|---|---|
+| Delivery p50, ms | 32.7, 32.0, 32.0 | 34.6, 33.0, 33.7 |
+| Delivery p99, ms | 117, 68, 73 | 85, 91, 112 |
+| A change of members, p50, ms | 220, 219, 210 | 177, 163, 168 |
+| Relay cores | 7.8, 7.7, 7.7 | 7.9, 7.6, 7.7 |
+| Witness cores | 1.6, 1.5, 1.5 | 2.4, 2.1, 2.1 |
+| Generator cores | 11.8, 11.8, 11.8 | 12.5, 12.1, 12.4 |
+| The generator's lateness, p99, ms | 14, 6, 7 | 9, 10, 14 |
+
+The median is 1 to 2 ms worse, and the witnesses cost two fifths more. Two owners and a sync at each commit are the likely causes, but the changes were not timed apart.
+The p99 follows the generator's lateness, and the bench warned of that in one run of 0.4.0 and in all three of the other.

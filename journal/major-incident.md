@@ -83,3 +83,16 @@ In simulated time, with 160 members, 40 of them online and 30 to 200 ms away, 69
 - Nobody can send between a lone removal and its epoch. That is a round trip of the remover, or about 3 s if all the removers vanish.
 - With `--witnesses 0` the incident leaves 27 changes and some sends pending. Those that we sampled were by newcomers, who send nothing until their checkpoint is confirmed.
 - Once a ward has recorded a revocation, each change walks the roster again. `MembershipChanges` always does (2% of the samples).
+
+## With all the other fixes
+
+Commit 76607af1, at a tenth, in turn with 0.3.0. Every run finished everything, with no violation, but 0.3.0 is still faster.
+
+| | 0.3.0 | 76607af1 |
+|---|---|---|
+| Delivery p50, ms | 82, 82, 77 | 93, 85, 95 |
+| Delivery p99, ms | 422, 349, 339 | 614, 513, 591 |
+| A change of members, p99, ms | 1,112, 1,135, 1,042 | 1,719, 1,417, 2,357 |
+| The generator's greatest lateness, ms | 107, 96, 93 | 1,008, 1,002, 1,003 |
+
+A lateness of almost exactly one second in each run suggests a timer. It has not been traced.

@@ -17,7 +17,7 @@ import java.util.concurrent.Future;
  * module's tests before it built the next, and leave most cores idle: see journal/suite.md.
  */
 public final class Suite {
-  private static final long QUICK_CLASS_SECONDS = 4;
+  private static final long QUICK_CLASS_SECONDS = 8;
 
   /** A class may start several servers and a browser beside its own JVM. */
   private static final long BYTES_FOR_A_CLASS = 4L << 30;

@@ -137,7 +137,12 @@ record Dispatcher(DeviceParts parts)
   @Override
   public void onConnected() {
     parts.requests.onConnected();
-    parts.directory.onConnected(parts.user(), parts.spareKeys::onListed);
+    parts.directory.onConnected(
+        parts.user(),
+        own -> {
+          parts.revocationWatch.onRelayAnswered();
+          parts.spareKeys.onListed(own);
+        });
     parts.revocationWatch.onConnected();
     parts.conversations.reviewAll();
     parts.conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));

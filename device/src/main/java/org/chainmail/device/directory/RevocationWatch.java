@@ -173,8 +173,13 @@ public final class RevocationWatch {
 
   /** The list or the clock has been checked. */
   public void onNews() {
-    mayWarn |= online && list.isWhole() && !time.isAsking();
+    onRelayAnswered();
     review();
+  }
+
+  /** The connection has had its chance, even if it brought nothing new. */
+  public void onRelayAnswered() {
+    mayWarn |= online && list.isWhole() && !time.isAsking();
   }
 
   private void review() {

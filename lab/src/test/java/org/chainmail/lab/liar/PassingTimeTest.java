@@ -26,12 +26,12 @@ class PassingTimeTest extends Story {
     hospital.stopWitness(0);
     assertThat(status(carol).staleRevocationsAsOfMillis()).isEmpty();
 
-    pass(Duration.ofHours(2));
+    pass(carol, Duration.ofHours(2));
     assertThat(status(carol).staleRevocationsAsOfMillis())
         .hasValue(hospital.authority().directory().head().orElseThrow().issuedAtMillis());
     long last = say(carol, "after two hours").index();
 
-    pass(Duration.ofHours(23));
+    pass(carol, Duration.ofHours(23));
     Send held = in(carol).send("after a day");
     assertThat(status(carol).waitingFor()).contains(Status.Wait.REVOCATION_LIST);
     in(carol).cancel(held.id());
@@ -44,7 +44,7 @@ class PassingTimeTest extends Story {
   void heldMessagesGoByThemselvesOnceTheListIsFreshEnough() throws IOException {
     Device carol = carolInAWardWithBob(options -> options.maxRevocationAge(Duration.ofHours(3)));
     hospital.stopWitness(0);
-    pass(Duration.ofHours(4));
+    pass(carol, Duration.ofHours(4));
     Send held = in(carol).send("stop dose");
     assertThat(status(carol).waitingFor()).contains(Status.Wait.REVOCATION_LIST);
 
@@ -62,7 +62,7 @@ class PassingTimeTest extends Story {
     bob.suspend();
     long stoppedMillis = System.currentTimeMillis();
 
-    pass(Duration.ofMinutes(5));
+    pass(carol, Duration.ofMinutes(5));
     awaitConfirmed(carol, head);
 
     assertThat(status(carol).confirmation().orElseThrow().signedAtMillis().orElseThrow())
@@ -77,14 +77,14 @@ class PassingTimeTest extends Story {
     saved(IntStream.range(0, 300).mapToObj(_ -> in(bob).send("routine")).toList().getLast());
     compare(carol, bob);
     awaitState(Status.State.BEHIND, carol);
-    pass(Duration.ofSeconds(20));
+    pass(carol, Duration.ofSeconds(20));
     assertThat(status(carol).missing().orElseThrow().overdue()).isTrue();
 
     relay.show(relay.trunk(ward).through(250), carol.user());
 
     eventually().until(() -> summary(carol).head().index() == 250);
     assertThat(status(carol).missing().orElseThrow().overdue()).isFalse();
-    pass(Duration.ofSeconds(20));
+    pass(carol, Duration.ofSeconds(20));
     assertThat(status(carol).missing().orElseThrow().overdue()).isTrue();
   }
 
@@ -99,7 +99,9 @@ class PassingTimeTest extends Story {
     return carol;
   }
 
-  private void pass(Duration time) {
+  private void pass(Device device, Duration time) {
     aheadMillis.addAndGet(time.toMillis());
+    // A step that is under way keeps the time at which it began, so let it end.
+    var _ = status(device);
   }
 }

@@ -200,7 +200,6 @@ final class DeviceParts {
             steps,
             store,
             new RecentAuthors(store),
-            setup.verified(),
             relay,
             requests,
             listeners,

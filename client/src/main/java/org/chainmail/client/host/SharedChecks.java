@@ -4,15 +4,9 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.chainmail.client.Letter;
-import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.device.chain.VerifiedDeliveries;
-import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayAddress;
@@ -32,13 +26,6 @@ public final class SharedChecks implements VerifiedDeliveries {
 
   private static final int LARGEST_DELIVERY_BYTES = 512 * 1024;
 
-  /** Several races' worth, so that few of their messages displace each other. */
-  private static final int LETTERS = 1 << 13;
-
-  private record Opened(Hash epoch, Entry entry, Letter letter) {}
-
-  private final AtomicReferenceArray<@Nullable Opened> letters =
-      new AtomicReferenceArray<>(LETTERS);
   private final AtomicReferenceArray<@Nullable Result> table = new AtomicReferenceArray<>(PLACES);
   private final AtomicReferenceArray<@Nullable CompletableFuture<Void>> underWay =
       new AtomicReferenceArray<>(PLACES);
@@ -99,19 +86,6 @@ public final class SharedChecks implements VerifiedDeliveries {
     if (result.delivery().getSerializedSize() <= LARGEST_DELIVERY_BYTES) {
       table.set(place(result.delivery()), result);
     }
-  }
-
-  @Override
-  @SuppressWarnings("ReferenceEquality") // Devices that share a result share its entries.
-  public Optional<Letter> open(EpochKey key, Entry entry) {
-    int place = System.identityHashCode(entry) & (LETTERS - 1);
-    Opened known = letters.get(place);
-    if (known != null && known.entry == entry && known.epoch.equals(key.commitment())) {
-      return Optional.of(known.letter);
-    }
-    Optional<Letter> letter = MessageBody.open(key, entry);
-    letter.ifPresent(it -> letters.set(place, new Opened(key.commitment(), entry, it)));
-    return letter;
   }
 
   private static boolean isFor(@Nullable Result result, Delivery delivery) {

@@ -55,7 +55,6 @@ public final class ConversationState {
       Steps steps,
       DeviceStore store,
       RecentAuthors authors,
-      @Nullable VerifiedDeliveries verified,
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
@@ -205,11 +204,7 @@ public final class ConversationState {
   /** Empty unless the device holds the message's key, and that opens it. */
   public Optional<Letter> open(Entry message) {
     EpochKey key = view().keyring().keys().get(message.header().epoch());
-    VerifiedDeliveries verified = shared.verified;
-    if (key == null) {
-      return Optional.empty();
-    }
-    return verified == null ? MessageBody.open(key, message) : verified.open(key, message);
+    return key == null ? Optional.empty() : MessageBody.open(key, message);
   }
 
   public RecentAuthors authors() {

@@ -1,10 +1,5 @@
 package org.chainmail.device.chain;
 
-import java.util.Optional;
-import org.chainmail.client.Letter;
-import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.MessageBody;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.relay.Delivery;
@@ -21,7 +16,4 @@ public interface VerifiedDeliveries {
   @Nullable Result find(Head previous, Delivery delivery);
 
   void put(Result result);
-
-  /** As {@link MessageBody#open}, which is as pure. */
-  Optional<Letter> open(EpochKey key, Entry entry);
 }

@@ -29,10 +29,6 @@ final class OwnCluster {
   private static final int WITNESS_MEMORY_PERCENT = 8;
   private static final long MOST_HEAP_BYTES = 3L << 30;
 
-  /** As on a host of eight cores. Each would otherwise take a quarter of this one to collect. */
-  private static final List<String> COLLECTOR_THREADS =
-      List.of("-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=4");
-
   /** What a relay does with the losers of a race. */
   enum Contention {
     OFFERS,
@@ -149,10 +145,7 @@ final class OwnCluster {
       List<Server> servers, int memoryPercent, List<String> jvmOptions, @Nullable String cpus) {
     long heap = Capacity.heapBytes(memoryPercent, servers.size(), MOST_HEAP_BYTES);
     Launch launch =
-        Launch.DEFAULT
-            .withJvmOptions("-XX:ErgoHeapSizeLimit=" + heap)
-            .withJvmOptions(COLLECTOR_THREADS)
-            .withJvmOptions(jvmOptions);
+        Launch.DEFAULT.withJvmOptions("-XX:ErgoHeapSizeLimit=" + heap).withJvmOptions(jvmOptions);
     servers.forEach(server -> server.launchWith(cpus == null ? launch : launch.withCpus(cpus)));
   }
 }

@@ -15,7 +15,6 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.TrackedProcess;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.worker.Worker;
-import org.chainmail.lab.bench.worker.WorkerHeap;
 
 /** The workers on this machine. Their logs are in the cluster's folder, under {@code bench}. */
 final class WorkerProcesses implements AutoCloseable {
@@ -56,11 +55,10 @@ final class WorkerProcesses implements AutoCloseable {
               .resolve("worker-" + ProcessHandle.current().pid() + "-" + i);
       TrackedProcess process = new TrackedProcess(Files.createDirectories(folder));
       processes.add(process);
-      Launch own = launch.withJvmOptions("-D" + WorkerHeap.HEAD_START + "=" + (double) i / count);
       process.start(
           Worker.class.getName(),
           arguments,
-          options.cpus == null ? own : own.withCpus(options.cpus));
+          options.cpus == null ? launch : launch.withCpus(options.cpus));
     }
   }
 
@@ -78,16 +76,15 @@ final class WorkerProcesses implements AutoCloseable {
                 "-XX:ShenandoahGCMode=generational",
                 "-XX:ShenandoahGuaranteedGCInterval=300000",
                 "-XX:-ShenandoahUncommit",
-                "-XX:ConcGCThreads=" + Math.ceilDiv(threads, 3),
-                // A pause lasts until the last of these has been given a core.
-                "-XX:ParallelGCThreads=" + threads,
+                "-XX:ConcGCThreads=" + Math.max(2, threads / 2),
                 // It would put the loops to sleep, 10 ms at a time, with much of the heap free.
                 "-XX:-ShenandoahPacing",
                 // Every used conversation adds to the old objects, so tracing them frees little.
                 "-XX:ShenandoahIgnoreOldGrowthBelowPercentage=50",
                 "-Xlog:gc:file=gc.log:utctime:filecount=0",
                 "-Xlog:async",
-                "-XX:ShenandoahMinFreeThreshold=" + WorkerHeap.LEAST_FREE_PERCENT,
+                // A race may begin during a collection, and would wait for it if memory ran out.
+                "-XX:ShenandoahMinFreeThreshold=25",
                 // What outlives one collection is a device's state, and need not be traced again.
                 "-XX:ShenandoahGenerationalMaxTenuringAge=1",
                 // Code that only a race or a join runs must still be there for the next one.

@@ -30,11 +30,6 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
     Runnable arrivalOf(ByteBuffer frame);
 
     void onReadComplete();
-
-    /** Whether a frame that is yet to be let out will take the device long, whatever its size. */
-    default boolean awaitsLongWork() {
-      return false;
-    }
   }
 
   // A frame's header (RFC 6455, section 5.2). A server masks nothing.
@@ -99,10 +94,6 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
       arrivals.add(() -> context().fireExceptionCaught(e));
     }
     return arrivals.size() == 1 ? arrivals.getFirst() : () -> arrivals.forEach(Runnable::run);
-  }
-
-  boolean awaitsLongWork() {
-    return receiver.awaitsLongWork();
   }
 
   void completeRead() {

@@ -241,8 +241,7 @@ final class LinkHandler extends ChannelDuplexHandler {
   }
 
   private Turn nextTurn(int bytesDue) {
-    boolean isLong = bytesDue > BRIEF_BYTES || (direct != null && direct.awaitsLongWork());
-    Turn ordinary = isLong ? Turn.LONG : Turn.BRIEF;
+    Turn ordinary = bytesDue > BRIEF_BYTES ? Turn.LONG : Turn.BRIEF;
     if (handshakeTurns < HANDSHAKE_TURNS) {
       ordinary = handshakeTurns++ == 0 ? Turn.DIAL : Turn.LONG;
     }

@@ -2,7 +2,6 @@ package org.chainmail.lab.link;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -23,12 +22,6 @@ public final class Ticker {
 
   /** A turn that has waited this long goes first, or a busy loop would never come to it. */
   static final long OVERDUE_NANOS = 1_000_000_000;
-
-  /**
-   * Turns get one part of a full loop's time, and brief work this many. With equal parts, a loop
-   * that was half busy before a race fell further behind with each round of it.
-   */
-  private static final int BRIEF_PARTS = 4;
 
   private record Waiting(long sinceNanos, Runnable task) {}
 
@@ -81,14 +74,8 @@ public final class Ticker {
    * half of that, as it never would for a real device. So a busy loop reads them once a tick.
    */
   private void restUntil(long tick) {
-    long nanos = tick * TICK_NANOS - System.nanoTime();
-    if (dealing || nanos <= 0) {
-      return;
-    }
-    if (loop instanceof SingleThreadEventExecutor own && own.pendingTasks() > 0) {
-      loop.execute(() -> restUntil(tick)); // A send that has begun must not sleep through it.
-    } else {
-      LockSupport.parkNanos(nanos);
+    if (!dealing) {
+      LockSupport.parkNanos(tick * TICK_NANOS - System.nanoTime());
     }
   }
 
@@ -110,12 +97,9 @@ public final class Ticker {
   private void dealLater() {
     dealing = true;
     long yieldedNanos = System.nanoTime();
-    var _ = loop.schedule(() -> dealAfter(yieldedNanos), 0, TimeUnit.NANOSECONDS);
-  }
-
-  private void dealAfter(long yieldedNanos) {
-    long now = System.nanoTime();
-    deal(now + (now - yieldedNanos) / BRIEF_PARTS);
+    // Turns then last as long as that took, so that brief work cannot starve them.
+    var _ =
+        loop.schedule(() -> deal(2 * System.nanoTime() - yieldedNanos), 0, TimeUnit.NANOSECONDS);
   }
 
   private void deal(long untilNanos) {

@@ -10,7 +10,7 @@ enum Turn {
   BRIEF,
   /** Longer work of a device whose user is waiting for a send. */
   AWAITED,
-  /** A batch of messages, a change of members or keys, or a step of a handshake. */
+  /** A batch of messages, or a step of a handshake. */
   LONG,
   /** The start of a handshake, which can wait until those that have begun are through. */
   DIAL

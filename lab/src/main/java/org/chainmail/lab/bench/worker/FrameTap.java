@@ -33,7 +33,6 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
   private boolean sparedCore;
 
   private boolean reachedCore;
-  private int longWorkAwaited;
   private boolean mayReadDirectly = true;
   private @Nullable SealedFrames sealing;
   private @Nullable ChannelHandlerContext context;
@@ -94,26 +93,7 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
             : kind == RelayFrame.SHORT_PUSH_FIELD_NUMBER
                 ? shared.expand(content, expander)
                 : shared.share(content);
-    if (!isLongWork(kind)) {
-      return () -> onFrame(whole);
-    }
-    longWorkAwaited++;
-    return () -> {
-      longWorkAwaited--;
-      onFrame(whole);
-    };
-  }
-
-  /** A ward's change of members brings these to hundreds of devices at one moment. */
-  private static boolean isLongWork(int kind) {
-    return kind == RelayFrame.DELIVERY_FIELD_NUMBER
-        || kind == RelayFrame.KEYS_FIELD_NUMBER
-        || kind == RelayFrame.KEYS_GRANTED_FIELD_NUMBER;
-  }
-
-  @Override
-  public boolean awaitsLongWork() {
-    return longWorkAwaited > 0;
+    return () -> onFrame(whole);
   }
 
   private void onFrame(SharedFrames.Frame frame) {

@@ -79,9 +79,6 @@ final class PushShortcut implements SeededStore.StepWatcher {
 
   /** Or a loop that fell behind would keep its devices busy, and each push would cost it more. */
   private boolean isAtRest(ConversationId conversation) {
-    if (coreHasFrames && thread.core().isAtRest(conversation)) {
-      thread.host().stepNow(); // Where members change, any backlog holds some frame for the core.
-    }
     return atRest || (!coreHasFrames && thread.core().isAtRest(conversation));
   }
 

@@ -6,6 +6,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -123,7 +124,8 @@ public final class Worker {
     expect(Order.KindCase.CONNECT);
     reporter = fleet::writeTo;
     fleet.connect();
-    long heapBytes = WorkerHeap.settle();
+    System.gc(); // So that the garbage of setting up is not collected in timed seconds.
+    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     List<HostileMember> hostile =
         HostileMember.enlist(stage, cluster, relays, new Ticker(group.next()));
     WorkerUsage usage = new WorkerUsage(run.workload(), group);

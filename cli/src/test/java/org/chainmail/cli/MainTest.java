@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.chainmail.relay.NodeConfig;
+import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,16 @@ class MainTest {
     }
     assertThat(err.toString()).contains("another program has one of them");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--key HERE/key --root HERE/notes", "--key HERE/notes --root HERE/key"})
+  void aFileThatIsNoKeyIsCalledTheWrongFile(String keys) throws IOException {
+    Files.write(folder.resolve("key"), Issuer.generate().encode());
+    Path notes = Files.writeString(folder.resolve("notes"), "Root key: in the safe");
+
+    assertThat(run("authority replace-key HERE --not-stolen " + keys)).isEqualTo(Exit.ERROR);
+    assertThat(err.toString()).contains(notes + " is the wrong file");
   }
 
   @Test

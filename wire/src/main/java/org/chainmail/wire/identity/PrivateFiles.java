@@ -98,7 +98,9 @@ public final class PrivateFiles {
             return read.apply(in);
           });
     } catch (MalformedException | InvalidPathException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
+      throw new IOException(
+          file + " is the wrong file, is damaged, or is from a later release: " + e.getMessage(),
+          e);
     }
   }
 

@@ -81,7 +81,16 @@ With that, new code to new code under `brief-shift.json` at a **twentieth**, on 
 The authority's restart came as the load ended. An earlier run on 9 cores reached 1,587 as the first witness stopped, with the generator as late.
 
 The first step, from 0.4.0 with its own devices and one witness, cost 291 for the witness, 1,050 and 2,078 for the followers, and **4,706** for the leader (one run, a twentieth).
-That roll made no pauses, because 0.4.0 does not report the load that they went by. So the lead and 6,000 devices fell on nodes that were seconds old. The pauses now go by the logs' growth, which has not been timed.
+That roll made no pauses, because 0.4.0 does not report the load that they went by. So the lead and 6,000 devices fell on nodes that were seconds old. The pauses now go by the logs' growth.
+
+`upgrade/roll_under_load.py` then ran at a **tenth**, on 18 cores of a shared machine, with 0.4.0's devices, one witness, and histories capped at 200. Nothing was lost, doubled or refused.
+
+| Run | Who stops | Witness | Followers | Leader | Authority |
+|---|---|---|---|---|---|
+| 1 | 0.4.0 | 710 | 3,217 and 2,433 | 5,526 | 415 |
+| 1 | The new code | 139 | 222 and 175 | 117 | 74 |
+
+A stopping witness still drops its devices all at once.
 
 ## False failovers, and what idle spares cost
 

@@ -53,6 +53,7 @@ We profiled 10,800 devices that returned within a second, to three gateways and 
 | **In all, against a target of 3** | **4.6** |
 
 All had caught up after 14.3 s. No sampled send took over 100 ms from its gateway to its commit. The generator ran 4.6 s late, so nothing ever queued at the relay, and one machine cannot show what 600,000 would do.
+In a second run, of a later build, all had caught up after 13.4 s. Deliveries among devices that had not dropped had a p99 of 146 ms over its 32 s, half of which were calm, and 506 at p99.9.
 
 | Tried on TLS alone | µs | |
 |---|---|---|

@@ -25,4 +25,9 @@ With every leader in one site, losing it would stop every shard at once, and its
 So stores report their round trip to the nearest other zone, and the map marks a zone as *remote* if that is 6 ms above the best. The mark only breaks ties: with two shards for three stores, no node leads more than it did.
 The price is that the loss of either near site takes half of the leaders, where it took a third. Nothing is judged while a store is out of reach.
 
+## What it gave
+
+`health-system.json`, shortened and without races, at `--scale 0.006 --light --sites 12,22,30` with nine stores and six shards, on 18 cores of a shared machine, once.
+Delivery p50 and p99 fell from 62 and 133 ms at `81045b92` to 57 and 113. The later build has other changes too. With `--regional 0.9` a still later one gave 66 and 133, which is worse. We did not trace that.
+
 `bench` preloads every conversation into a shard picked at random, so `--regional` does not show what founding near a founder gains.

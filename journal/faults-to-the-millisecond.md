@@ -89,6 +89,14 @@ That roll made no pauses, because 0.4.0 does not report the load that they went 
 |---|---|---|---|---|---|
 | 1 | 0.4.0 | 710 | 3,217 and 2,433 | 5,526 | 415 |
 | 1 | The new code | 139 | 222 and 175 | 117 | 74 |
+| 2 | 0.4.0 | 5,833 | 40,763 and 40,796 | 40,337 | 41,091 |
+| 2 | The new code | 32,063 | 27,066 and 17,924 | 203 | 81 |
+
+So 250 ms was **met in one run of two**. Both carry the warning that the generator was measured too. In the second, builds and five other clusters filled the machine's other cores and shared its disk,
+the generator ran up to 11 s late, and `bench` called the run spoiled. Its backlog began as the first node of 0.4.0 stopped, in a second that also counts for the witness, and lasted over a minute.
+
+That run showed a fault that is still open: **`cluster restart` made no pauses** while the cluster was behind, and replaced all three nodes in 22 s. It calls a cluster busy only if its logs grow by 50 commands a second
+during the step. Probably an overloaded shard logs fewer, larger commands, and so looks idle. How much of the 41 s the missing pauses caused is not known. The load should be judged before the first server stops.
 
 A stopping witness still drops its devices all at once.
 

@@ -22,3 +22,8 @@ In the second, every second with a p99 over 1.6 s lay in three episodes in which
 Two witnesses that we profiled spent nearly a third of their time collecting garbage.
 
 A third run, with `--browsers 1 --reading`, never began: the 300 full devices did not finish their first sync. So the second question is open.
+
+## As browsers
+
+**The question.** Did that run hang by the product's fault, or because old servers with the same keys were still running? It does not hang at any size that one machine holds.
+And does a notice reach all 150,000 devices in 5 s?

@@ -110,3 +110,12 @@ A stopping witness still drops its devices all at once.
 
 In calm there are about 10 handshakes a second, all from devices that come and go. Beats and pings, of spares and serving connections together, are under 2% of the pushes by count.
 So we cut nothing there. What the spares' memory costs the collectors has not been measured.
+
+## All the changes together
+
+Three runs of each at `7709697e`, in turn, at a fifth on an idle 32-core machine, with no violation. That commit still had the kinder generator that `6a1d62da` took back.
+
+| Killed | The worst second's p99, ms | The generator was then late by | The slowest delivery |
+|---|---|---|---|
+| A store | 313, 196, 231 | 31, 16, 13 | 519, 362, 380 |
+| A gateway | 637, 647, 917 | 101, 89, 144 | 1,087, 1,256, 1,391 |

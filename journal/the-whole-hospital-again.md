@@ -27,3 +27,8 @@ A third run, with `--browsers 1 --reading`, never began: the 300 full devices di
 
 **The question.** Did that run hang by the product's fault, or because old servers with the same keys were still running? It does not hang at any size that one machine holds.
 And does a notice reach all 150,000 devices in 5 s?
+
+The hang did not return in two runs at `7709697e` on 63 machines, one fresh and one after every server had been stopped. We found no cause in the code. The notice was not run.
+
+**Both runs collapsed.** The generator ran 57 and 56 s late at p99, and 13% and 11% of the peak's deliveries had not come when it stopped waiting. In the first, nothing saved was lost, doubled or reordered, the relay took 24.6 cores, the witnesses took 9.7, and the nodes committed what reached them within 250 ms at p99.
+A profile of the second run's first 25 s showed no loop over 42% busy, so a few devices may have starved behind others on their loop. Both runs had the smaller share for long turns (`e568bcf2`). That guess is not tested.

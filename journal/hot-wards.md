@@ -34,6 +34,7 @@ Now any nine users can raise the deadline to what a phone needs. The price is th
 
 Some of the gain is the generator's, and no real device's. A thread that fell behind stayed behind. Any backlog held a frame of keys, after which none of its pushes was shared, at ten times the cost.
 One thread in ten then ran a second late beside others at 50 ms. It now lets the device take that frame first. And devices with a send under way now share decrypting, as idle ones did.
+Both were later [taken back](the-slowest-percent.md#taken-back), as too kind. The figures on real processes below were not repeated without them.
 
 ## Real processes
 

@@ -1,7 +1,7 @@
 # The slowest percent of shift change
 
 The aim at a quarter of the hospital is a p50 of 28 ms, a p99 of 50 and a p99.9 of 100. **It is missed, and a quarter is slower than in 0.4.0.**
-Three quarters of the slowest deliveries waited in the generator.
+Three quarters of the slowest deliveries waited in the generator. Several changes to it that are described here were [taken back](#taken-back).
 
 ## Where a delivery waits
 
@@ -97,3 +97,16 @@ The quarter, in turn on an idle 32-core machine, with no violation. Each version
 
 `c69b0349` had [a p50 of 35 and races under 470](after-the-new-message-path.md), on another machine. So changes that gained at a tenth seem to lose on a full machine. We have not found which.
 Time these first, each by itself: the smaller share for a loop's long turns (`e568bcf2`), forwarding at once (`ShardRoute.mayLeaveAlone`), holding pushes when the processor is short (`7c0b20fc`), and the longer waits in races (`bc546ac8`, `9c8cbd10`).
+
+## Taken back
+
+A review found that these made the generator kinder than that of 0.4.0, so `6a1d62da` reverts them. **Figures from commits that have them cannot be set beside 0.4.0's.**
+
+| Commit | What it did |
+|---|---|
+| `0a222df8` | Busy devices shared decrypting, and took an extra step so as to count as idle |
+| `46eab1a4`, `e568bcf2` | Messages passed changes of keys, and long turns got less of a loop |
+| `bb3933d8`, `d9a3341e` | Workers collected in turn, on one thread. Only a benchmark's servers had fewer collecting threads |
+
+The revert was not timed by itself, and the cause of the slower quarter is still not known. A quarter still differs from 0.4.0's in its layout.
+Spare connections make it five nodes and seven workers, against four and five. A worker's share of the cores is rounded up to whole loops, not down, and its heap has more room for garbage (`d6894891`).

@@ -33,3 +33,19 @@ A photo was saved in 119 ms at the median and 413 ms at p99, and text had a p99 
 `lab/bucket-benchmark 200 backup files` against `lab/bucket-benchmark 0` is the comparison to make.
 
 Nothing yet reads the bucket through to find a lost object before somebody opens it.
+
+## Beside a tenth of the hospital
+
+`lab/bucket-benchmark`, one run each, on 18 cores of a shared machine. Those cores also ran the generator, the photos' senders and SeaweedFS, whose data was in memory.
+
+| Arguments | Delivery p50 | p99 | Relay's cores | Worst lag of the backup |
+|---|---|---|---|---|
+| `0` | 31 ms | 133 ms | 4.33 | |
+| `0 backup` | 29 ms | 73 ms | 4.22 | 6 s |
+| `200 backup files` | Never | Never | 5.68 | 7 s |
+
+The noise between runs is larger than any cost of the backup, so these cannot put a figure on that.
+
+The run with photos missed its target by far. Text fell behind within nine seconds, leaders changed ten times, and 54% of the peak's deliveries and 24 changes of members were unfinished at the end.
+No saved message was lost. All 7,600 photos were saved, after a median of 44 s. The generator ran 1.2 s late at p99, so the cores may simply have run out. We did not trace it.
+The next run needs the bucket and the senders on other machines.

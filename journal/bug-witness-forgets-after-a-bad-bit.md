@@ -21,4 +21,4 @@ A store that fails either is set aside before its table is cut. Every commit is 
 | `RecordLog` | Its end is stored elsewhere, so any fault before that is damage |
 | `RaftSegment` | Damage if a later batch follows. Damage to the last batch passes for a torn write, and every start asks the other replicas and the witnesses what it may have lost |
 | `DirectoryLog` | The authority refuses it. A mirror fetches it again |
-| A device's SQLite log | SQLite drops what follows, in silence. The log is empty after a clean close, so that takes a crash and damage together. The device is then like one from an older copy. Not changed |
+| A device's SQLite log | SQLite drops what follows, in silence. [Fixed in the same way](bug-device-forgets-after-a-bad-bit.md) |

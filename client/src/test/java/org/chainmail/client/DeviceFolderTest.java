@@ -14,7 +14,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.primitives.Entropy;
@@ -154,6 +156,74 @@ class DeviceFolderTest {
         assertThat(Notices.in(store)).extracting(Notice::kind).containsExactly(Notice.Kind.REBUILT);
         assertThat(home.resolve(Notices.in(store).getFirst().id()).resolve("device.db")).exists();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 0.999})
+  void aLogWithABadBitAfterACrashIsSetAsideWithANotice(double where) throws IOException {
+    crashLeaving(
+        log -> {
+          log[(int) (log.length * where)] ^= 1;
+          return log;
+        });
+
+    assertThat(noticesAtOpening()).containsExactly(Notice.Kind.REBUILT);
+    assertThat(noticesAtOpening()).containsExactly(Notice.Kind.REBUILT);
+    assertThat(setAside()).hasSize(1);
+  }
+
+  @Test
+  void soIsOneThatHasLostItsEnd() throws IOException {
+    crashLeaving(log -> Arrays.copyOf(log, log.length / 2));
+
+    assertThat(noticesAtOpening()).containsExactly(Notice.Kind.REBUILT);
+  }
+
+  @Test
+  void aWriteThatACrashToreIsNoDamage() throws IOException {
+    crashLeaving(log -> Bytes.concat(log, Entropy.bytes(5000)));
+
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      assertThat(Notices.in(store)).isEmpty();
+      assertThat(store.note("note 9")).isEqualTo(SECRET);
+    }
+  }
+
+  @Test
+  void norIsACopyWhoseFilesWereReadAtDifferentTimes(@TempDir Path copy) throws IOException {
+    DeviceFolder.open(home, null).store().close();
+    Files.copy(home.resolve("device.db"), copy.resolve("device.db"));
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      put(store, "later");
+    }
+    for (String name : home.toFile().list((_, it) -> !it.equals("device.db"))) {
+      Files.copy(home.resolve(name), copy.resolve(name));
+    }
+
+    try (DeviceStore store = DeviceFolder.open(copy, null).store()) {
+      assertThat(Notices.in(store)).isEmpty();
+    }
+  }
+
+  /** Closing empties the log, so the files are put back as they were before that. */
+  private void crashLeaving(UnaryOperator<byte[]> damage) throws IOException {
+    byte[] database;
+    byte[] log;
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      for (int i = 0; i < 10; i++) {
+        put(store, "note " + i);
+      }
+      database = Files.readAllBytes(home.resolve("device.db"));
+      log = Files.readAllBytes(home.resolve("device.db-wal"));
+    }
+    Files.write(home.resolve("device.db"), database);
+    Files.write(home.resolve("device.db-wal"), damage.apply(log));
+  }
+
+  private List<Notice.Kind> noticesAtOpening() {
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      return Notices.in(store).stream().map(Notice::kind).toList();
     }
   }
 

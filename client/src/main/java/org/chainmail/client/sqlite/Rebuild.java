@@ -29,7 +29,7 @@ import org.chainmail.wire.identity.PrivateFiles;
  */
 public final class Rebuild {
   private static final List<String> SUFFIXES =
-      List.of("-wal", "-shm", "", SqliteConnection.DAMAGE_MARK);
+      List.of("-wal", "-shm", "", CommitCount.SUFFIX, SqliteConnection.DAMAGE_MARK);
 
   private static final DateTimeFormatter FOLDER =
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)

@@ -48,6 +48,7 @@ public final class SqliteStore implements DeviceStore {
   }
 
   private final SqliteConnection db;
+  private final CommitCount commits;
   private final DataKey key;
   private final EntryTable entries;
   private final ViewTable views;
@@ -59,12 +60,18 @@ public final class SqliteStore implements DeviceStore {
   /** Creates the file, for its owner only, if there is none. */
   public SqliteStore(Path file, byte[] dataKey) throws IOException {
     db = Schema.open(file);
+    try {
+      fileIdentity = FileIdentity.of(file);
+      commits = new CommitCount(db, file, fileIdentity);
+    } catch (IOException | RuntimeException e) {
+      db.close();
+      throw e;
+    }
     key = new DataKey(dataKey, new KeyHolder(db));
     dataVersion = db.number("PRAGMA data_version");
     entries = new EntryTable(db);
     entries.dropOrphans();
     views = new ViewTable(db, key, entries);
-    fileIdentity = FileIdentity.of(file);
   }
 
   /** Many steps, such as a ping's, never touch the store. So the first use takes the lock. */
@@ -77,7 +84,7 @@ public final class SqliteStore implements DeviceStore {
   public void commit() {
 
     if (transaction == Transaction.OPEN) {
-      db.run("COMMIT");
+      commits.commit();
     }
     transaction = Transaction.NONE;
   }
@@ -312,6 +319,7 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public void close() {
     key.close();
+    commits.close();
     db.close();
   }
 

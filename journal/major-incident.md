@@ -96,3 +96,16 @@ Commit 76607af1, at a tenth, in turn with 0.3.0. Every run finished everything, 
 | The generator's greatest lateness, ms | 107, 96, 93 | 1,008, 1,002, 1,003 |
 
 A lateness of almost exactly one second in each run suggests a timer. It has not been traced.
+
+## After the new message path
+
+`ad22f749`, in turn with 0.3.0 on an idle machine of 32 cores. Every run finished everything, with no violation. The line with the p99 of all deliveries was lost from two of the three reports.
+
+| | 0.3.0 | `ad22f749` |
+|---|---|---|
+| Delivery p99, ms | 430, 359, 406 | Lost, 338, lost |
+| The same, for devices that stayed connected | Not reported | 365, 313, 427 |
+| The same, for full devices | 422, 305, 394 | 351, 301, lost |
+| A change of members, p99 | 1,200, 1,172, 1,428 | 1,105, 1,054, 1,149 |
+| The slowest race, saved | 2,089, 2,157, 2,423 | 1,545, 1,622, 1,632 |
+| Relay cores | 4.1, 3.9, 3.9 | 4.8, 4.6, 4.7 |

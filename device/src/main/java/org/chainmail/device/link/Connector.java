@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connector<F> implements ServerLink.Holder<F> {
   private static final int MOST_DIALS = 3;
-  private static final int MOST_BLIND_DIALS = 5;
+  private static final int MOST_BLIND_DIALS = 8;
   private static final long RECHECK_MILLIS = 500;
+  private static final long BLIND_RECHECK_MILLIS = 100;
   private static final long HURRIED_ROUND_MILLIS = 400;
 
   /** A lost server's idle devices arrive at the others over this long. */
@@ -266,7 +267,8 @@ public final class Connector<F> implements ServerLink.Holder<F> {
       return false; // It will succeed or time out, and nobody is held up meanwhile.
     }
     long due = patience.overdueAtMillis(waiting && dialling.size() == 1, owner.roundTripMillis());
-    due = blind ? Math.min(due, patience.blindlyOverdueAtMillis()) : due;
+    int silentServers = dialling.size() + (isOnline() ? 1 : 0);
+    due = blind ? Math.min(due, patience.blindlyOverdueAtMillis(silentServers)) : due;
     if (steps.nowMillis() < due) {
       timer.at(due);
       return false;
@@ -287,7 +289,7 @@ public final class Connector<F> implements ServerLink.Holder<F> {
       ServerLink<F> link = new ServerLink<>(next, this, owner, steps);
       dialling.add(link);
       link.dial(host, server);
-      timer.in(RECHECK_MILLIS);
+      timer.in(owner.isBlind() ? BLIND_RECHECK_MILLIS : RECHECK_MILLIS);
     }
   }
 

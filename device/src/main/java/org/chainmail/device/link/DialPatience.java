@@ -34,9 +34,12 @@ final class DialPatience {
     ownDelayMillis = Math.max(ownDelayMillis, millis);
   }
 
-  /** For a device that has never connected, or waits with a removal. Those come in no crowds. */
-  long blindlyOverdueAtMillis() {
-    return sinceMillis + BLIND_MILLIS + ROUND_TRIPS * ownDelayMillis;
+  /**
+   * For a device that has never connected, or waits with a removal. Those come in no crowds. Each
+   * silent server makes a lost site likelier, in which the next may lie too.
+   */
+  long blindlyOverdueAtMillis(int silentServers) {
+    return sinceMillis + BLIND_MILLIS / silentServers + ROUND_TRIPS * ownDelayMillis;
   }
 
   long overdueAtMillis(boolean urgent, long roundTripMillis) {

@@ -20,6 +20,7 @@ class ConnectorTest implements Connector.Owner<byte[]> {
   private Connector<byte[]> connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
   private int servers = 2;
   private boolean waiting;
+  private boolean blind;
 
   @Test
   void fullWitnessesAreAskedAboutOnceAMinute() {
@@ -42,6 +43,20 @@ class ConnectorTest implements Connector.Owner<byte[]> {
     assertThat(later).containsAll(addresses());
     assertThat(Collections.frequency(later, addresses().getFirst()))
         .isGreaterThan(later.size() / 3);
+  }
+
+  @Test
+  void aRemovalPassesSixWitnessesOfALostSiteInThreeSeconds() {
+    servers = 18;
+    blind = true;
+    connector.resume();
+    steps.run(0, 0, connector::dialIfDue);
+
+    for (long now = 0; now <= 3000; now += 10) {
+      steps.run(now, now, () -> {});
+    }
+
+    assertThat(host.dialled).hasSize(7);
   }
 
   private int roundsOfDialling(boolean answered) {
@@ -74,6 +89,11 @@ class ConnectorTest implements Connector.Owner<byte[]> {
   @Override
   public boolean isWaiting() {
     return waiting;
+  }
+
+  @Override
+  public boolean isBlind() {
+    return blind;
   }
 
   @Override

@@ -3,6 +3,8 @@ package org.chainmail.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,9 @@ import org.chainmail.client.Outcome;
 import org.chainmail.frames.Addresses;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 
 /** What a device is spared when a node fails. */
@@ -56,6 +60,23 @@ class LostNodeTest {
 
     assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, SOON)).isTrue();
     assertThat(it.nurse.questionsSince(asked)).isEmpty();
+  }
+
+  @Test
+  void soDoThoseWhoseLeaderDiedWithIt() {
+    SimulatedWard it = wardWhere(ward -> leaders(ward).size() == 1);
+    it.beginSending(it.doctor, "give dose");
+    it.world.runFor(Duration.ofMillis(100));
+    long held = headOn(it.nurse, it);
+    it.nurse.setLie(ServerRole.RELAY, LostNodeTest::withoutListings);
+
+    var _ = homeOf(it.nurse, it).machine().cutWayTo(it.nurse.machine());
+    it.beginSending(it.doctor, "stop dose");
+    assertThat(it.world.runUntil(() -> headOn(it.doctor, it) > held, SOON)).isTrue();
+    leaders(it).getFirst().machine().cutPower();
+    homeOf(it.nurse, it).machine().cutPower();
+
+    assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, SOON)).isTrue();
   }
 
   @Test
@@ -140,6 +161,15 @@ class LostNodeTest {
         .filter(condition)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** As when the device's sync waits behind a crowd's. */
+  private static List<byte[]> withoutListings(byte[] frame) {
+    try {
+      return RelayFrame.parseFrom(frame).hasHeads() ? List.of() : List.of(frame);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<SimulatedNode> stores(SimulatedWard ward) {

@@ -454,7 +454,7 @@ public final class Gateway implements Gate {
 
   private ShardRoute route(int shard) {
     return routes.computeIfAbsent(
-        shard, _ -> new ShardRoute(shard, cluster, sessions, loops, clock, meters));
+        shard, _ -> new ShardRoute(shard, cluster, sessions, spares, loops, clock, meters));
   }
 
   /** Present while it learns of no enrolment and no revocation. It serves all the same. */

@@ -3,7 +3,6 @@ package org.chainmail.relay.gateway;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.Ticker;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.Holdup;
 import org.chainmail.relay.peer.Follow;
@@ -45,10 +44,10 @@ final class ShardRoute {
   private final Haste haste;
   private final Haste ease;
   private final SendWatch watch;
+  private final PushCursor cursor;
   private @Nullable String asked;
   private long askAgainNanos;
   private long lostAtNanos;
-  private OptionalLong cursor = OptionalLong.empty();
 
   /** Set only while its pushes flow, with none missing. */
   private volatile @Nullable String leader;
@@ -57,6 +56,7 @@ final class ShardRoute {
       int shard,
       Cluster cluster,
       Sessions sessions,
+      Spares spares,
       GatewayLoops loops,
       Ticker clock,
       MeterRegistry meters) {
@@ -67,6 +67,7 @@ final class ShardRoute {
     this.clock = clock;
     askAgainNanos = clock.nanoTime();
     lostAtNanos = askAgainNanos;
+    cursor = new PushCursor(spares::hasTakenOverSince);
     haste = new Haste(askAgainNanos);
     ease = new Haste(askAgainNanos);
     watch = new SendWatch(shard, this::holdup, meters, askAgainNanos);
@@ -156,7 +157,7 @@ final class ShardRoute {
       asked = node;
       askAgainNanos = clock.nanoTime() + REPLAY_NANOS;
       Follow.Builder follow = Follow.newBuilder();
-      cursor.ifPresent(follow::setAfter);
+      cursor.replayAfter().ifPresent(follow::setAfter);
       send(node, PeerMessage.newBuilder().setFollow(follow));
     }
   }
@@ -197,7 +198,7 @@ final class ShardRoute {
 
   private void advance(long position) {
     watch.onAnswered();
-    cursor = OptionalLong.of(Math.max(cursor.orElse(0), position));
+    cursor.advance(position, clock.nanoTime());
   }
 
   private void send(String node, PeerMessage.Builder message) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Multimaps;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.consensus.Cluster;
@@ -23,11 +24,6 @@ final class Spares {
   private static final int DIAL_MILLIS_A_DEVICE = 2;
 
   private static final int SHORTEST_SPREAD_MILLIS = 1000;
-
-  /** A sync after a takeover seldom finds anything, so it must not compete with the pushes. */
-  private static final int SYNCS_A_MILLI = 1;
-
-  private static final int SOONEST_SYNC_MILLIS = 200;
 
   /** Less than this is not worth a device's search for the nearest zone. */
   private static final long FAR_NANOS = 4_000_000;
@@ -55,6 +51,7 @@ final class Spares {
   private volatile boolean well;
 
   private long changedAtNanos;
+  private volatile OptionalLong tookOverAtNanos = OptionalLong.empty();
 
   /** For how long it has been well, or unwell. */
   private volatile long steadyNanos;
@@ -129,7 +126,7 @@ final class Spares {
     noteHealth(servesWell, nowNanos);
     fit = servesWell && !ailing.contains(cluster.self());
     if (fit) {
-      ailing.stream().sorted().forEach(this::relieve);
+      ailing.stream().sorted().forEach(node -> relieve(node, ailing, nowNanos));
     }
   }
 
@@ -145,10 +142,18 @@ final class Spares {
     }
   }
 
-  private void relieve(String node) {
+  boolean hasTakenOverSince(long nanos) {
+    return tookOverAtNanos.stream().anyMatch(at -> at - nanos >= 0);
+  }
+
+  private void relieve(String node, Set<String> ailing, long nowNanos) {
     List<Session> spares = sessions.sparesFor(node);
+    if (spares.isEmpty()) {
+      return;
+    }
+    tookOverAtNanos = OptionalLong.of(nowNanos);
     TakeOver.Builder order =
-        TakeOver.newBuilder().setSyncWithinMs(SOONEST_SYNC_MILLIS + spares.size() / SYNCS_A_MILLI);
+        TakeOver.newBuilder().setSyncWithinMs(SyncSpread.millis(spares.size(), node, ailing, cluster.members()));
     RelayFrame frame = RelayFrame.newBuilder().setTakeOver(order).build();
     // In one task of their loop, so that no push reaches a device ahead of the word.
     Multimaps.asMap(Multimaps.index(spares, Session::loop))

@@ -153,7 +153,8 @@ final class Spares {
     }
     tookOverAtNanos = OptionalLong.of(nowNanos);
     TakeOver.Builder order =
-        TakeOver.newBuilder().setSyncWithinMs(SyncSpread.millis(spares.size(), node, ailing, cluster.members()));
+        TakeOver.newBuilder()
+            .setSyncWithinMs(SyncSpread.millis(spares.size(), node, ailing, cluster.members()));
     RelayFrame frame = RelayFrame.newBuilder().setTakeOver(order).build();
     // In one task of their loop, so that no push reaches a device ahead of the word.
     Multimaps.asMap(Multimaps.index(spares, Session::loop))

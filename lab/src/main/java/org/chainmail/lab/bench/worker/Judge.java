@@ -90,7 +90,14 @@ final class Judge {
     if (ledger.wasLocked(device, placeOf(message))) {
       return "the recipient never got the key";
     }
-    return troubleOf.apply(device).orElse("the recipient thought itself up to date");
+    // A late worker goes on sending after the others have taken their devices offline.
+    long savedAtMicros = ledger.atMicros(message) + fates.getSavedMicros(message);
+    return troubleOf
+        .apply(device)
+        .orElse(
+            savedAtMicros > stopMicros - 1_000_000
+                ? "the send was saved in the recipient's last second, or later"
+                : "the recipient thought itself up to date");
   }
 
   private void timeApart(Cohorts cohorts, int message, int device, int sample, Figures figures) {

@@ -118,6 +118,17 @@ class JudgeTest {
   }
 
   @Test
+  void aSendThatIsSavedAfterItsRecipientStoppedIsNotTakenForALostPush() {
+    send(T, Standing.TIMED, 1);
+    fates.setSavedMicros(0, (int) (STOP - T + 1));
+
+    judge().explainUndelivered(_ -> Optional.empty(), tally);
+
+    assertThat(tally.getUndeliveredMap())
+        .isEqualTo(Map.of("the send was saved in the recipient's last second, or later", 1L));
+  }
+
+  @Test
   void everyDeliveryThatNeverCameIsExplained() {
     send(T, Standing.TIMED, 1, 2, 3, 4);
     send(T, Standing.REFUSED, 1);

@@ -346,7 +346,7 @@ final class Session implements FrameHandler {
       skipped = false;
       send(RelayFrame.newBuilder().setResync(Resync.getDefaultInstance()).build());
       for (int shard = 0; shard < askedAtNanos.length; shard++) {
-        onLeaderBack(shard, true, NEVER + 1);
+        onLeaderBack(shard, NEVER + 1);
       }
     }
   }
@@ -383,11 +383,14 @@ final class Session implements FrameHandler {
     askedAtNanos[shard] = loop.nanoTime();
   }
 
-  /** Has the device repeat what it asked of a shard since a time, and sync if pushes were lost. */
-  void onLeaderBack(int shard, boolean nothingSkipped, long askedSinceNanos) {
-    if (!nothingSkipped && peer.role() == Role.DEVICE) {
+  void onPushesLost(int shard) {
+    if (peer.role() == Role.DEVICE) {
       send(RelayFrame.newBuilder().setResync(Resync.newBuilder().addShards(shard)).build());
     }
+  }
+
+  /** Has the device repeat what it asked of a shard since a time. */
+  void onLeaderBack(int shard, long askedSinceNanos) {
     if (shard < askedAtNanos.length && askedAtNanos[shard] >= askedSinceNanos) {
       askedAtNanos[shard] = NEVER;
       send(RelayFrame.newBuilder().setRetry(Retry.newBuilder().setShard(shard)).build());

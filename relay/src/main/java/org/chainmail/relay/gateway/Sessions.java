@@ -153,7 +153,6 @@ final class Sessions {
   }
 
   synchronized void onLinkUp(String node) {
-    linked.add(node);
     levelNews.ifPresent(message -> cluster.send(node, message));
     Presence.Builder everyone = Presence.newBuilder();
     byUser.values().stream()
@@ -161,6 +160,8 @@ final class Sessions {
         .forEach(session -> everyone.addArrived(connection(session)));
     watching.forEach(session -> everyone.addWatches(watch(session, true)));
     announce(Set.of(node), everyone);
+    // Last, or a leader could answer the sync of a device that it does not yet push to.
+    linked.add(node);
   }
 
   synchronized void onLinkDown(String node) {

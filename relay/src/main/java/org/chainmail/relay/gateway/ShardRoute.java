@@ -49,7 +49,10 @@ final class ShardRoute {
   private long askAgainNanos;
   private long lostAtNanos;
 
-  /** Set only while its pushes flow, with none missing. */
+  /** Whether the leader has sent all the pushes that were missed. */
+  private boolean replayed;
+
+  /** Set only while its pushes flow. */
   private volatile @Nullable String leader;
 
   ShardRoute(
@@ -166,18 +169,28 @@ final class ShardRoute {
     if (!node.equals(asked)) {
       return;
     }
-    leader = node;
+    replayed = true;
     advance(following.getPosition());
-    loops.onNewLeader(shard);
-    long askedSince = lostAtNanos - UNANSWERED_NANOS;
-    loops.forEachSession(
-        session -> session.onLeaderBack(shard, following.getComplete(), askedSince));
+    forwardTo(node);
+    if (!following.getComplete()) {
+      loops.forEachSession(session -> session.onPushesLost(shard));
+    }
   }
 
-  /** Pushes that overtake a replay are passed on, but the cursor waits for the replay to end. */
+  /** Once new pushes overtake a replay, sends wait for it no longer. Only the cursor does. */
   synchronized void onPushes(String node, long position) {
-    if (node.equals(leader)) {
+    if (node.equals(asked) && position > 0) {
       advance(position);
+      forwardTo(node);
+    }
+  }
+
+  private void forwardTo(String node) {
+    if (leader == null) {
+      leader = node;
+      loops.onNewLeader(shard);
+      long askedSince = lostAtNanos - UNANSWERED_NANOS;
+      loops.forEachSession(session -> session.onLeaderBack(shard, askedSince));
     }
   }
 
@@ -194,11 +207,14 @@ final class ShardRoute {
     }
     leader = null;
     asked = null;
+    replayed = false;
   }
 
   private void advance(long position) {
     watch.onAnswered();
-    cursor.advance(position, clock.nanoTime());
+    if (replayed) {
+      cursor.advance(position, clock.nanoTime());
+    }
   }
 
   private void send(String node, PeerMessage.Builder message) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import org.chainmail.relay.peer.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +97,11 @@ final class Turnstile<S> {
   private int slicesLeft;
   private int leftInSlice;
 
-  Turnstile(Budget budget, Prober prober, LongSupplier nanoClock) {
+  Turnstile(Traffic traffic, Budget budget, Prober prober, LongSupplier nanoClock) {
     this.budget = budget;
     this.prober = prober;
     this.clock = nanoClock;
-    window = new Window(nanoClock.getAsLong());
+    window = new Window(traffic, nanoClock.getAsLong());
   }
 
   /** Passes the request now or later. Gives false if there is no room for it to wait. */

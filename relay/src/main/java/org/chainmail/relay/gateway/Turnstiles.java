@@ -68,7 +68,8 @@ final class Turnstiles {
 
   private Turnstile<Session> open(Way way) {
     Turnstile<Session> turnstile =
-        new Turnstile<>(budget, (number, after) -> probe(way, number, after), clock::nanoTime);
+        new Turnstile<>(
+            way.traffic, budget, (number, after) -> probe(way, number, after), clock::nanoTime);
     if (way.traffic == Traffic.APPENDS) {
       appends.add(turnstile);
     }

@@ -3,6 +3,7 @@ package org.chainmail.relay.gateway;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.wire.relay.DeviceFrame;
 
 /**
@@ -26,6 +27,9 @@ final class Window {
   /** How much longer than the quickest a probe may take. */
   private static final long QUEUEING_NANOS = 80_000_000;
 
+  /** Syncs give way sooner, so a queue that they share never grows to where sends would. */
+  private static final long SYNCS_QUEUEING_NANOS = 20_000_000;
+
   private static final long QUICKEST_KEPT_NANOS = 10_000_000_000L;
 
   /** Or a lasting overload would come to pass for the length of the path. */
@@ -46,6 +50,7 @@ final class Window {
   private record Probe(long through, long sentNanos) {}
 
   private final Deque<Probe> probes = new ArrayDeque<>();
+  private final boolean givesWay;
   private int size = USUAL;
   private boolean filled;
 
@@ -68,7 +73,8 @@ final class Window {
   private long sentAtTick;
   private long tickedAtNanos;
 
-  Window(long nowNanos) {
+  Window(Traffic traffic, long nowNanos) {
+    givesWay = traffic == Traffic.SYNCS;
     quickestSinceNanos = nowNanos;
     tickedAtNanos = nowNanos;
     openUntilNanos = nowNanos;
@@ -154,7 +160,9 @@ final class Window {
       quickestNanos = LONGEST_PATH_NANOS;
     }
     quickestNanos = Math.min(quickestNanos, tookNanos);
-    long targetNanos = Math.min(quickestNanos, quickestBeforeNanos) + QUEUEING_NANOS;
+    long targetNanos =
+        Math.min(quickestNanos, quickestBeforeNanos)
+            + (givesWay ? SYNCS_QUEUEING_NANOS : QUEUEING_NANOS);
     calm &= tookNanos <= targetNanos;
     if (done <= resizeAfter) {
       return; // It left before the last change, and says nothing of that.
@@ -164,7 +172,7 @@ final class Window {
     }
     double factor = Math.clamp((double) targetNanos / Math.max(tookNanos, 1), 0.5, 1.5);
     int most = filled ? MOST : Math.max(USUAL, size - size / 8);
-    size = Math.clamp((long) (size * factor) + STEP, LEAST, most);
+    size = Math.clamp((long) (size * factor) + (givesWay ? 1 : STEP), LEAST, most);
     long pathNanos = Math.clamp(tookNanos, QUEUEING_NANOS, LONGEST_PATH_NANOS);
     size = Math.clamp((long) (calmWorkPerNano * pathNanos * SLACK), size, MOST);
     resizeAfter = sent;

@@ -189,15 +189,27 @@ final class Publisher {
     return replays::pay;
   }
 
-  /** Sends connections that a gateway has taken over what may have died with the one before. */
-  synchronized void replayTo(String gateway, Presence taken) {
-    if (followers.isEmpty()) {
-      return;
-    }
+  /**
+   * Sends connections that a gateway has taken over what may have died with the one before. A lost
+   * site's would hold up the caller, which carries all of this node's links, and so silence it.
+   */
+  void replayTo(String gateway, Presence taken) {
     long sinceNanos =
         services.scheduler().nanoTime()
             - services.cluster().lagNanos(taken.getTakenFrom())
             - PASSAGE_NANOS;
+    services.scheduler().spawn(() -> replaySince(sinceNanos, gateway, taken));
+  }
+
+  /** Waits for a push that is under way, which may have missed a newcomer, to reach the trails. */
+  private synchronized boolean isFollowed() {
+    return !followers.isEmpty();
+  }
+
+  private void replaySince(long sinceNanos, String gateway, Presence taken) {
+    if (!isFollowed()) {
+      return;
+    }
     for (Presence.Connection each : taken.getArrivedList()) {
       List<ByteString> frames = trails.since(sinceNanos, new UserId(each.getUser()));
       if (!frames.isEmpty()) {

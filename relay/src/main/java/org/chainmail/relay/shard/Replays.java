@@ -176,7 +176,7 @@ final class Replays {
     waits.record(tookNanos, TimeUnit.NANOSECONDS);
     if (tookNanos > WORTH_A_LINE_NANOS) {
       LOG.info(
-          "Sends from {} to shard {} waited {} ms for a replay of {} changes",
+          "Devices of {} in shard {} waited {} ms for a replay of {} changes",
           missed.gateway,
           shard,
           TimeUnit.NANOSECONDS.toMillis(tookNanos),

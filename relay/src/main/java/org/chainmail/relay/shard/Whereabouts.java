@@ -111,7 +111,12 @@ final class Whereabouts {
   }
 
   /** For a user who has a device online. */
-  synchronized User enrol(String name) {
+  User enrol(String name) {
+    User known = users.get(name);
+    return known != null ? known : addUser(name);
+  }
+
+  private synchronized User addUser(String name) {
     return users.computeIfAbsent(
         name,
         _ -> {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,32 @@ class TurnstileTest {
     offerEachMilli(6, 3000);
     offerEachMilli(2 * servedEachMilli, 5000);
     assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
+  }
+
+  @Test
+  void sendsThatDoubleAtATakeoverDoNotWaitForItsSyncs() {
+    int loops = 30;
+    IntStream.range(0, loops).forEach(_ -> newGateway());
+    offerEachMilli(2, 3000);
+    for (int loop = 0; loop < loops; loop++) {
+      Turnstile<String> syncs = newGateway(Traffic.SYNCS);
+      IntStream.range(0, Window.USUAL / 4).forEach(i -> enter(syncs, "early " + i, "sync"));
+      run(20);
+    }
+    for (Turnstile<String> syncs : gateways.subList(loops, 2 * loops)) {
+      IntStream.range(0, 3000).forEach(i -> enter(syncs, "moved " + i, "sync"));
+    }
+
+    served.clear();
+    for (int send = 0; send < 4 * 5000; send++) {
+      enter(gateways.get(send % loops), "device " + send, send);
+      run(send % 4 == 3 ? 1 : 0);
+    }
+
+    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
+    assertThat(served.stream().filter(Integer.class::isInstance).count())
+        .as("all but the last 80 ms of sends")
+        .isGreaterThan(4 * (5000 - 80));
   }
 
   @Test
@@ -237,9 +264,14 @@ class TurnstileTest {
   }
 
   private Turnstile<String> newGateway() {
+    return newGateway(Traffic.APPENDS);
+  }
+
+  private Turnstile<String> newGateway(Traffic traffic) {
     int index = gateways.size();
     gateways.add(
         new Turnstile<>(
+            traffic,
             new Turnstile.Budget(64 << 20),
             (probe, _) ->
                 shard.add(new Job(0, () -> echo(() -> gateways.get(index).onEcho(probe)))),

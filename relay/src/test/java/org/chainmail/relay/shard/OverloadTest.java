@@ -122,6 +122,26 @@ class OverloadTest {
   }
 
   @Test
+  void aTakeoverIsNotReplayedOnTheThreadOfTheLinks() throws Exception {
+    shards.onFollow(GATEWAY, 0, Follow.getDefaultInstance());
+    commit(staff.message("alice", state, "stop dose"));
+    assertThat(link.next().hasFollowing()).isTrue();
+    assertThat(link.next().hasPushes()).isTrue();
+    CompletableFuture<Thread> replayer = new CompletableFuture<>();
+    gate =
+        output -> {
+          replayer.complete(Thread.currentThread());
+          output.run();
+        };
+
+    var bob = Presence.Connection.newBuilder().setUser("bob").setSession(2);
+    shards.onPresence(GATEWAY, Presence.newBuilder().setTakenFrom("n3").addArrived(bob).build());
+
+    assertThat(link.nextAnswer().hasDelivery()).isTrue();
+    assertThat(replayer.get()).isNotEqualTo(Thread.currentThread());
+  }
+
+  @Test
   void aGatewayThatReturnsWithNoDevicesIsTakenOnWithNoReplay() throws Exception {
     shards.onLinkDown(GATEWAY);
     commitLargeMessages(3);
@@ -394,6 +414,11 @@ class OverloadTest {
     public long unsentBytes(String node) {
       beforeReading.run();
       return unsent.get();
+    }
+
+    @Override
+    public long lagNanos(String node) {
+      return TimeUnit.HOURS.toNanos(1);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.chainmail.wire.transport;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.netty.resolver.AbstractAddressResolver;
 import io.netty.resolver.AddressResolver;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +46,14 @@ final class HostLookup extends AddressResolverGroup<InetSocketAddress> {
 
   private final Names names;
 
+  /** Reused, since starting a thread holds up the loop until the system has run the new one. */
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("host-lookup").factory());
+
+  /** Dials of one server share a lookup, so that a crowd of them takes one thread. */
+  private final ListMultimap<InetSocketAddress, Promise<InetSocketAddress>> waiting =
+      ArrayListMultimap.create();
+
   HostLookup(Names names) {
     this.names = names;
   }
@@ -61,7 +72,7 @@ final class HostLookup extends AddressResolverGroup<InetSocketAddress> {
         if (literal != null) {
           found.setSuccess(new InetSocketAddress(literal, named.getPort()));
         } else {
-          Thread.ofPlatform().daemon().name("host-lookup").start(() -> lookUp(named, found));
+          joinLookup(named, found);
         }
       }
 
@@ -72,16 +83,28 @@ final class HostLookup extends AddressResolverGroup<InetSocketAddress> {
     };
   }
 
-  private void lookUp(InetSocketAddress named, Promise<InetSocketAddress> found) {
+  private synchronized void joinLookup(InetSocketAddress named, Promise<InetSocketAddress> found) {
+    if (!waiting.containsKey(named)) {
+      threads.execute(() -> lookUp(named));
+    }
+    waiting.put(named, found);
+  }
+
+  private synchronized List<Promise<InetSocketAddress>> takeWaiting(InetSocketAddress named) {
+    return waiting.removeAll(named);
+  }
+
+  private void lookUp(InetSocketAddress named) {
     try {
       List<InetSocketAddress> all =
           Lists.transform(
               names.find(named.getHostString()), ip -> new InetSocketAddress(ip, named.getPort()));
-      found.setSuccess(all.size() == 1 ? all.getFirst() : firstThatAnswers(all));
+      InetSocketAddress chosen = all.size() == 1 ? all.getFirst() : firstThatAnswers(all);
+      takeWaiting(named).forEach(found -> found.trySuccess(chosen));
     } catch (ExecutionException e) {
-      found.setFailure(e.getCause());
+      takeWaiting(named).forEach(found -> found.tryFailure(e.getCause()));
     } catch (UnknownHostException | InterruptedException | RuntimeException e) {
-      found.setFailure(e);
+      takeWaiting(named).forEach(found -> found.tryFailure(e));
     }
   }
 
@@ -106,8 +129,8 @@ final class HostLookup extends AddressResolverGroup<InetSocketAddress> {
           });
       previous = failed;
     }
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      return threads.invokeAny(probes);
+    try (ExecutorService probing = Executors.newVirtualThreadPerTaskExecutor()) {
+      return probing.invokeAny(probes);
     }
   }
 }

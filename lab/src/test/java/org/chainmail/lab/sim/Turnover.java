@@ -109,6 +109,10 @@ final class Turnover extends SimulatedWard {
     String text = "order " + story.size();
     story.add(person.phone.user() + " " + deed);
     wake(person);
+    if (deed == Deed.NEW_KEEPER) {
+      // Before the faults, since it rightly doubts what it missed until it reaches a witness.
+      readLastKeeper();
+    }
     if (dice.nextBoolean()) {
       actAmidFaults(person, deed, text);
     } else {
@@ -182,7 +186,7 @@ final class Turnover extends SimulatedWard {
         person.phrases.add(phrase);
         person.phone.run(it -> it.spareKeys().add(phrase, "", "", Callback.of(_ -> {}, _ -> {})));
       }
-      case NEW_KEEPER -> nameKeeper();
+      case NEW_KEEPER -> replaceKeeper();
       case KEEPER_WITHOUT_A_DEVICE -> nameKeeperWithoutADevice();
       case REVOKE_THE_NODES -> {
         site.relay().nodes().forEach(node -> node.machine().kill());
@@ -213,16 +217,23 @@ final class Turnover extends SimulatedWard {
     }
   }
 
-  /** Each keeper must read all that the last did. */
   private void nameKeeper() {
+    readLastKeeper();
+    replaceKeeper();
+  }
+
+  private void readLastKeeper() {
     SimulatedDevice last = keeper;
     if (last != null) {
       last.start();
-      // It rightly doubts what it missed until it reaches a witness, which faults may prevent.
-      world.runFor(FAULTS_LAST.multipliedBy(2));
       settle();
       kept.addAll(textsOn(last));
     }
+  }
+
+  /** Each keeper must read all that the last did. */
+  private void replaceKeeper() {
+    SimulatedDevice last = keeper;
     SimulatedDevice next = enrol("keeper" + ++keepers);
     keeper = next;
     site.authority().nameKeeper(Optional.of(next.user()));

@@ -58,6 +58,23 @@ class AddedWitnessTest extends DisasterWard {
   }
 
   @Test
+  void aRestoredWardWaitsWhileTheFirstStaysLost() {
+    suspend(sister);
+    runWith(site.witnesses());
+    first.machine().kill();
+    runWith(List.of(added));
+    restore(backup);
+    wake(doctor);
+    outcomes.clear();
+
+    send(doctor, "secret");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).isEmpty();
+    assertThat(added.whyNotReady().orElseThrow()).contains(first.name() + " has not handed over");
+  }
+
+  @Test
   void oneThatIsReplacedInOneStepHandsOverAndThenSaysSo() {
     suspend(sister);
     runWith(List.of(added));

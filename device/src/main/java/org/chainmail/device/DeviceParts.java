@@ -1,12 +1,8 @@
 package org.chainmail.device;
 
 import com.google.common.base.Suppliers;
-import com.google.common.net.HostAndPort;
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.chainmail.client.Arrival;
-import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
@@ -41,7 +37,6 @@ import org.chainmail.device.history.Foreground;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.keys.KeyWrapper;
-import org.chainmail.device.link.AuthorityConnection;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
@@ -57,17 +52,13 @@ import org.chainmail.device.syncing.ShardSync;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
-import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes, starts and releases the parts that a device has one of. Each is handed only what it needs.
  */
 final class DeviceParts {
-  private static final long SHARED_STORE_POLL_MILLIS = 1000;
-
   final Setup setup;
   final DeviceStore store;
   final Steps steps;
@@ -96,15 +87,14 @@ final class DeviceParts {
   final BackgroundWork background;
   final WardParts wardParts;
   final Attention attention = new Attention(this);
-  private final Host host;
-  private @Nullable AuthorityConnection authority;
+  private final AuthorityQuestions authority;
 
   DeviceParts(Setup setup, Host host) {
     this.setup = setup;
-    this.host = host;
     store = setup.store();
     Certificate self = setup.signer().certificate();
     Dispatcher events = new Dispatcher(this);
+    TrustNews news = new TrustNews(this);
     steps = new Steps(host, store, events);
     listeners = new Listeners(steps, store);
     conversations = new ActiveConversations(store, this::services);
@@ -115,13 +105,14 @@ final class DeviceParts {
     sync = new ShardSync(steps, relay, requests, nodes, listeners::toldThrough);
     firstFetch = new FirstFetch(steps, store, relay, sync, conversations);
     readiness = new Readiness(steps, listeners, relay, nodes, sync, firstFetch, conversations);
-    clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
+    authority = new AuthorityQuestions(host, steps, nodes, readiness);
+    clock = new AuthorityClock(steps, store, authority::connection, news::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock);
-    Runnable halt = () -> steps.task(this::onOutdated).soon();
+    Runnable halt = () -> steps.task(news::onOutdated).soon();
     levels = new LevelWatch(setup.supported(), setup.trust(), store, revocations, halt);
-    succession = new SuccessionWatch(setup.trust().keys(), store, this::forgetForgeries);
+    succession = new SuccessionWatch(setup.trust().keys(), store, news::forgetForgeries);
     newDevices = new NewDevices(self, store, steps, listeners);
-    decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
+    decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, news::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
     Supplier<LostRevocations> lostRevocations =
@@ -133,7 +124,7 @@ final class DeviceParts {
     revocations.onLearned(background::sweep);
     archiveLookups =
         Suppliers.memoize(
-            () -> new ArchiveLookups(steps, requests, revocations, this::onArchivedRevocations));
+            () -> new ArchiveLookups(steps, requests, revocations, news::onArchivedRevocations));
     revocations.onLacking(positions -> archiveLookups.get().want(positions));
     revocations.onLearned(attention::tellRelay);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
@@ -148,7 +139,7 @@ final class DeviceParts {
             setup.oldestRevocations(),
             events);
     Verifier verifier =
-        new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, this::onFork);
+        new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, news::onFork);
     findings =
         new HeadFindings(
             store,
@@ -258,31 +249,11 @@ final class DeviceParts {
     directory.onRevocations();
     spareKeys.start();
 
-    boolean copied = store.claimIfCopied();
-    for (ConversationId id : store.withPendingSends()) {
-      Outbox outbox = conversations.review(id).outbox();
-      outbox.adopt();
-      if (copied) {
-        outbox.stopInherited();
-      }
-    }
+    OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees);
+    others.adoptSendsLeft();
     background.start();
     store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
-    if (store.isShared()) {
-      steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
-    }
-  }
-
-  /** Another process may have settled this one's sends, or died and left its own. */
-  private void pollSharedStore() {
-    conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::wake));
-    List<ConversationId> changed = store.changedElsewhere();
-    if (!changed.isEmpty()) {
-      decrees.learnFromOtherProcesses(); // A successor counts only with its restore notice.
-    }
-    changed.forEach(id -> conversations.review(id).state.onChangedElsewhere());
-    store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
-    steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
+    others.watch();
   }
 
   UserId user() {
@@ -306,25 +277,7 @@ final class DeviceParts {
   }
 
   void askAuthority(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
-    readiness.whenClusterKnown(() -> askKnownHosts(request, result));
-  }
-
-  /** The authority may have gained hosts since the device last connected. */
-  private void askKnownHosts(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
-    List<HostAndPort> known = nodes.authority();
-    Consumer<ChainmailException> orAskNewHosts =
-        why -> {
-          if (known.containsAll(nodes.authority())) {
-            result.fail(why);
-          } else {
-            authority().ask(request, result);
-          }
-        };
-    authority()
-        .ask(
-            request,
-            Callback.of(
-                result::accept, why -> readiness.whenDialled(() -> orAskNewHosts.accept(why))));
+    authority.ask(request, result);
   }
 
   SoleConversations soleConversations() {
@@ -345,56 +298,15 @@ final class DeviceParts {
         clock);
   }
 
-  private AuthorityConnection authority() {
-    authority = authority == null ? new AuthorityConnection(host, steps, nodes) : authority;
-    return authority;
-  }
-
-  private void onFork(Evidence evidence) {
-    findings.forked(evidence);
-    findings.heads().rounds().announce(evidence.conversation());
-  }
-
   void suspend(String why) {
     relay.suspend(why);
     findings.heads().rounds().disconnect();
   }
 
-  /** What it went on to hear it might misread. Offline, it keeps all that it has yet to send. */
-  private void onOutdated() {
-    suspend("this release of Chainmail is too old");
-    listeners.tell(DeviceListener::onOutdated);
-  }
-
-  private void forgetForgeries() {
-    decrees.forgetForgeries();
-    loadedColleagues().doubtAll();
-    revocations.forgetForgeries();
-  }
-
-  private void onArchivedRevocations() {
-    conversations.reviewAll();
-    background.sweep();
-  }
-
-  private void onDecrees() {
-    conversations.reviewAll();
-    listeners.tell(DeviceListener::onRolesChanged);
-    background.sweep();
-  }
-
-  private void onClockChecked() {
-    revocations.onClockChecked();
-    conversations.reviewAll();
-    revocationWatch.onNews();
-  }
-
   void release(String why) {
     relay.connector().close(why);
     findings.heads().rounds().close();
-    if (authority != null) {
-      authority.close();
-    }
+    authority.close();
     store.close();
   }
 }

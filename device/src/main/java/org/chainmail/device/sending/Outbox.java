@@ -1,27 +1,19 @@
 package org.chainmail.device.sending;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
-import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
-import org.chainmail.device.chain.Seam;
-import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
-import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
@@ -77,16 +69,15 @@ public final class Outbox {
   private final PendingFounding founding;
   private final TitleCheck titles;
   private final OutsiderCheck outsider;
+  private final Lapses lapses;
+  private final NextSends next;
+  private final NewReaders newReaders;
   private @Nullable Sealer sealer;
   private @Nullable Flight flight;
-
-  /** The last run that opens an epoch. Its flight ends at a removal, which is delivered first. */
-  private @Nullable Run opening;
 
   private boolean adopted;
   private @Nullable SendId firstAtLastPoll;
   private boolean mustReview;
-  private long nextExpiryMillis = Long.MAX_VALUE;
   private long launchedSeq;
   private boolean busy;
 
@@ -111,11 +102,13 @@ public final class Outbox {
     founding = new PendingFounding(state, task, outcomes, this::endFlight);
     titles = new TitleCheck(state, gap, task, outcomes);
     outsider = new OutsiderCheck(state, gap, task, outcomes, events);
+    lapses = new Lapses(state, task, outcomes);
+    next = new NextSends(state, gap, titles, events, services);
+    newReaders = new NewReaders(state, keys, events);
   }
 
   private Sealer sealer() {
     if (sealer == null) {
-
       Rekeyer rekeyer = new Rekeyer(state, task, keys, services);
       sealer = new Sealer(state, task, services, outcomes, rekeyer);
     }
@@ -181,13 +174,7 @@ public final class Outbox {
 
   /** The store is a copy, and cannot know which of its sends the original went on to cancel. */
   public void stopInherited() {
-    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
-      if (SendOutcomes.isFounding(send)) {
-        store.put(send.asExposed()); // It cannot stop, and the original may have sent it.
-      } else {
-        outcomes.stop(send, Refusal.SUPERSEDED);
-      }
-    }
+    lapses.stopInherited();
   }
 
   /** A process leaves another's sends to it, for as long as they move. */
@@ -203,7 +190,7 @@ public final class Outbox {
   public void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
     outcomes.enqueue(id, intent, expiry, watcher);
     task.soon();
-    nextExpiryMillis = Math.min(nextExpiryMillis, steps.wallMillis() + expiry.toMillis());
+    lapses.expectIn(expiry);
   }
 
   /** Queues a change that the device makes by itself, and that nobody waits for. */
@@ -246,51 +233,17 @@ public final class Outbox {
       task.soon();
       if (flight.cameSecond()) {
         founding.giveUp(Refusal.STARTED_TWICE);
-      } else if (flight.isOverBudget()
-          && !flight.run.sends.isEmpty()
-          && isPost(flight.run.sends.getFirst())) {
-        stopPosts(_ -> true, Refusal.OVER_BUDGET);
-      } else if (flight.lacksItsFile()) {
-        List<SendId> withFile =
-            flight.run.sends.stream()
-                .filter(it -> it.intent() instanceof Outgoing.Post post && !post.chunks().isEmpty())
-                .map(Outgoing::id)
-                .toList();
-        stopPosts(send -> withFile.contains(send.id()), Refusal.FILE_GONE);
+      } else if (lapses.stopRejected(flight)) {
+        mustReview = true;
       }
     }
-  }
-
-  /** The relay's word refuses nothing: a void on the chain does. */
-  private void stopPosts(Predicate<Outgoing> which, Refusal why) {
-    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
-      if (isPost(send) && which.test(send)) {
-        outcomes.stopByVoid(send, why);
-      }
-    }
-    mustReview = true;
-  }
-
-  private static boolean isPost(Outgoing send) {
-    return send.intent() instanceof Outgoing.Post;
   }
 
   public void onOwnEntry(StoredEntry stored, Receipt receipt) {
     if (flight == null || !flight.run.isChore(stored.entry())) {
       outcomes.onOwnEntry(stored, receipt, state.isRestored());
     }
-    Kind kind = stored.entry().header().kind();
-    if (kind == Kind.MEMBERS && stored.index() > state.view().head().index() - Limits.BASE_REACH) {
-      events.onAdded(Seats.usersAddedBy(Control.of(stored.entry())));
-    }
-    EpochKey key = opening == null || kind != Kind.EPOCH ? null : opening.opens;
-    if (opening != null
-        && key != null
-        && state.view().keyring().unopened().containsKey(key.commitment())) {
-      keys.add(key);
-      events.onAdded(Sets.difference(state.view().access().members().keySet(), opening.keyed));
-      opening = null;
-    }
+    newReaders.onOwnEntry(stored);
   }
 
   /** Settles the run that has landed, seals the next, and sends whichever is due. */
@@ -349,7 +302,7 @@ public final class Outbox {
   private void reviewRestored(List<Outgoing> sends) {
     endFlight();
     sealer = null;
-    if (stopAny(sends) || sends.isEmpty()) {
+    if (lapses.stopAny(sends) || sends.isEmpty()) {
       task.soon();
     } else if (SendOutcomes.isFounding(sends.getFirst())) {
       founding.abandon();
@@ -362,9 +315,7 @@ public final class Outbox {
   }
 
   private void stayBusy() {
-    if (nextExpiryMillis != Long.MAX_VALUE) {
-      task.in(nextExpiryMillis - steps.wallMillis());
-    }
+    lapses.wakeAtNextExpiry();
     busy = true;
   }
 
@@ -400,22 +351,13 @@ public final class Outbox {
     adopted = false;
     waiters.setSending(false);
     outsider.reset();
-    nextExpiryMillis = Long.MAX_VALUE;
-    busy = outcomes.hasTickets() || awaitsOwnEpoch();
-  }
-
-  /** Only {@link #opening} knows whom that epoch's wraps left out. */
-  private boolean awaitsOwnEpoch() {
-    Run run = opening;
-    long head = state.view().head().index();
-    return run != null
-        && state.view().access().openEpochs().isEmpty()
-        && state.entries(head, head).stream().anyMatch(stored -> run.holds(stored.entry()));
+    lapses.reset();
+    busy = outcomes.hasTickets() || newReaders.awaitsOwnEpoch();
   }
 
   private boolean isStillWanted(Run run) {
     View view = state.view();
-    return steps.wallMillis() < nextExpiryMillis
+    return !lapses.isExpiryDue()
         && !view.standing().isForked()
         && !state.isRestored()
         && run.fits(view.chain());
@@ -451,7 +393,7 @@ public final class Outbox {
     boolean founds = !sends.isEmpty() && SendOutcomes.isFounding(sends.getFirst());
     boolean drives = sends.isEmpty() || drives(sends.getFirst());
     waiters.setSending(drives && state.view().isTrusted());
-    if (stopAny(sends)) {
+    if (lapses.stopAny(sends)) {
       mustReview = true;
       task.soon();
       flight = flight != null && carriesOnlyLiveSends(flight.run) ? flight : null;
@@ -463,92 +405,18 @@ public final class Outbox {
     }
     if (!founds && !state.isMember()) {
       refuseOutsider();
-    } else if (flight == null
-        && drives
-        && gap.maySeal()
-        && !diversion().awaitsOlderSends()
-        && !titles.holdsUp(sends)
-        && !gap.isClosed() // A send that left for a closed shard could never move to the successor.
-        && events.isFoundingWitnessed()
-        && isListFreshFor(inTurn(sends))
-        && window.admits(state.id(), steps.nowMillis())) {
+    } else if (flight == null && drives && next.mayBeSealed(sends, diversion())) {
       outsider.reset();
-      List<Outgoing> ready = untilMissingFile(inTurn(sends));
+      List<Outgoing> ready = next.readyAmong(sends);
       if (sends.isEmpty() || !ready.isEmpty()) {
         launch(sealer().seal(ready));
       }
     }
   }
 
-  /** A run ends with its first file, so later ones can wait. */
-  private List<Outgoing> untilMissingFile(List<Outgoing> sends) {
-    int first =
-        Iterables.indexOf(
-            sends,
-            send ->
-                send.stopReason() == null
-                    && send.intent() instanceof Outgoing.Post post
-                    && !post.chunks().isEmpty());
-    return first < 0
-            || sends.getFirst().stopReason() != null
-            || events.hasFiles(((Outgoing.Post) sends.get(first).intent()).chunks())
-        ? sends
-        : sends.subList(0, first);
-  }
-
   /** The send, which was queued in this step, goes only if the conversation has that title. */
   public void requireTitle(SendId id, String title) {
     titles.require(id, title);
-  }
-
-  /**
-   * A strict send passes cancelled ones that never left, whose void would take its one position.
-   */
-  private static List<Outgoing> inTurn(List<Outgoing> sends) {
-    int next = Iterables.indexOf(sends, send -> send.stopReason() == null || send.exposed());
-    return next > 0
-            && sends.get(next).stopReason() == null
-            && sends.get(next).intent() instanceof Outgoing.Post post
-            && post.strict()
-        ? sends.subList(next, sends.size())
-        : sends;
-  }
-
-  /** A removal or a cancellation must not wait for the list, since neither seals anything. */
-  private boolean isListFreshFor(List<Outgoing> sends) {
-    return sends.isEmpty()
-        || sends.getFirst().stopReason() != null
-        || sends.getFirst().intent() instanceof Outgoing.Change
-        || services.revocationWatch().allowsSealing();
-  }
-
-  /** Applies expiry and strictness. True if that changed anything. */
-  private boolean stopAny(List<Outgoing> sends) {
-    long now = steps.wallMillis();
-    boolean changed = false;
-    boolean displaced = Seam.before(state.view(), store).filter(Seam::goesOnElsewhere).isPresent();
-    nextExpiryMillis = Long.MAX_VALUE;
-    for (Outgoing send : sends) {
-      if (send.intent() instanceof Outgoing.Post post
-          && post.strict()
-          && (state.view().head().index() > post.seen()
-              || Crossings.holdsAnother(post.skipped(), state.user(), state)
-              || post.missedBeforeRestore())) {
-        outcomes.refuse(
-            send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));
-        changed = true;
-      } else if (displaced && isPost(send) && outcomes.stop(send, Refusal.RESTORED)) {
-        changed = true;
-      } else if (send.stopReason() == null && now < send.expiresAtMillis()) {
-        nextExpiryMillis = Math.min(nextExpiryMillis, send.expiresAtMillis());
-      } else if (send.stopReason() == null && outcomes.stop(send, Refusal.EXPIRED)) {
-        changed = true;
-        if (SendOutcomes.isFounding(send)) {
-          break; // The rest went with it.
-        }
-      }
-    }
-    return changed;
   }
 
   private boolean carriesOnlyLiveSends(Run run) {
@@ -572,7 +440,7 @@ public final class Outbox {
       run.firstForItsSeq =
           run.firstSeq() > launchedSeq && run.sends.stream().noneMatch(Outgoing::exposed);
       launchedSeq = run.firstSeq();
-      opening = run.opens == null ? opening : run;
+      newReaders.onLaunched(run);
       flight = new Flight(run, state, task, gap, outcomes, window);
     }
   }

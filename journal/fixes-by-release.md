@@ -1,6 +1,25 @@
-# The single changes of 0.2.0 to 0.4.0
+# The single changes of 0.2.0 to 0.5.0
 
 They made the changelog 10,000 words long, and hid its upgrade steps. Each line is as it stood at its release.
+
+## 0.5.0
+
+- **Upgrades need no outage.** Servers are [replaced one at a time](../docs/upgrading.md), and can go back until you raise the feature level. A node that is stopped first moves its devices. A device that is too old says so and keeps what is unsent, and an open page updates itself.
+- **It can replace a [pager](../docs/paging.md).** Every message can wake a closed phone. An urgent one keeps calling, shows how far it got, and can call a paging gateway. There are mutes, mentions, time off duty, rotas with times, withdrawals, team calls, notices, patients' tags and a screen lock.
+- **Failures cost less.** Each device keeps a spare connection in another zone, and prefers its own site. Gateways keep sends through an election. A stuttering node is noticed sooner, and a send no longer waits behind a crowd that is catching up. Gateways log what late sends wait for.
+- **The authority runs on [three hosts](../docs/authority-hosts.md),** in place of a standby. [Operators](../docs/operators.md) have scopes, and their acts are logged.
+- **[The authority's key can be replaced](../docs/keys.md),** on the word of an offline root key. Devices, histories and exports stand. A new device fetches old revocations in a tenth of the bytes.
+- **[Backups are continuous](../docs/buckets.md),** to S3 or a folder, and files can be kept there too.
+- **Pushes are a third smaller,** and a ward's messages wait for no batch. A witness's heap no longer grows with its conversations. `cluster status` shows each shard's load, new groups avoid crowded ones, and shards are led from sites that are near another.
+- **Laboratory results arrive over [HL7](../docs/hl7.md).** `pipe` can write to a login, list its conversations and follow them all.
+- **A major incident no longer stops a busy ward.** In 0.4.0 one that fell behind could stay behind for good. Removals that queue now share one new key, and a phone on a mobile network loses fewer races.
+- **Several witnesses cover for each other.** With two or more, every receipt has one behind it, and each conversation has two. Losing one stops no removal, hold or join, and with three no restart. A witness notices a damaged log.
+- **A restored ward gets back its members, rights and title,** in whatever order lost entries return. Holds and erasures outlast more restores. A ward that was continued twice says so, and `retire` ends one of the two.
+- **The page shows no withdrawn dose as standing** in a search hit, a quotation, a translated page or after undo, and loses no keys at a restore. An urgent call stays in sight while its shard is closed. A shared PC keeps no typed recovery phrase.
+- **Pushes survive** a dead connection, an ended subscription, a new authority and an outbound proxy.
+- **Staff lists** heed a mark that someone has gone, and take no placeholder for a staff number. A changed login makes no leaver without `--new-logins`. `moved_from` and `replaces` carry sign-ins over to a provider's new address.
+- **After a theft,** `authority confirm` vouches for a ward's heir, and `authority revoke --repeated` repeats a revocation that a restore lost.
+- **Bots:** posts can carry extensions that older readers skip. JSON gains `may_be_urgent`, `incomplete`, `date_unchecked`, `crossed_erased` and `restored`. `lab_bot.py` follows a rotated file.
 
 ## 0.4.0
 

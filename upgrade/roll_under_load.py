@@ -83,8 +83,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder, for the cluster and the reports")
     parser.add_argument("--scale", default="0.1")
-    parser.add_argument("--peak", type=int, default=170, help="seconds at the peak rate")
+    parser.add_argument("--peak", type=int, default=230, help="seconds at the peak rate")
     parser.add_argument("--port", default="0", help="the cluster's first port")
+    parser.add_argument("--only-roll", action="store_true", help="leave the level as it is")
     options = parser.parse_args()
     out: Path = options.out.resolve()
     out.mkdir(parents=True)
@@ -113,11 +114,12 @@ def main() -> int:
             load.terminate()
         sound &= judge(out / "roll.json", steps)
 
-        operate(BUILD, "cluster", "level", "2", f"--shut-out={2**31 - 1}")
-        command = bench(BUILD, WORKLOAD, options.scale, cluster, out / "raised.json")
-        with (out / "raised.txt").open("w") as text:
-            sound &= subprocess.call(command, stdout=text, stderr=text) == 0
-        sound &= judge(out / "raised.json", [Step("at the new level", 20, 35)])
+        if not options.only_roll:
+            operate(BUILD, "cluster", "level", "2", f"--shut-out={2**31 - 1}")
+            command = bench(BUILD, WORKLOAD, options.scale, cluster, out / "raised.json")
+            with (out / "raised.txt").open("w") as text:
+                sound &= subprocess.call(command, stdout=text, stderr=text) == 0
+            sound &= judge(out / "raised.json", [Step("at the new level", 20, 35)])
     finally:
         operate(BUILD, "down")
     print("Nothing was lost, doubled or refused." if sound else "FAILED.", f"See {out}/*.txt.")

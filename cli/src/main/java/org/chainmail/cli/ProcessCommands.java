@@ -1,8 +1,6 @@
 package org.chainmail.cli;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -10,10 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Recovery;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeStatus;
-import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,8 +85,6 @@ final class ProcessCommands {
     /** A new node compiles its code, and devices regain their spares, before it takes a crowd. */
     private static final Duration WARM_UP = Duration.ofSeconds(20);
 
-    private static final long BUSY_COMMANDS_A_SECOND = 50;
-
     @Option(
         names = "--three-authorities",
         description = "Also grow the authority from one host to three.")
@@ -115,17 +111,24 @@ final class ProcessCommands {
             "%s is down, so restarting another host would interrupt the authority. Start it first."
                 .formatted(hostsDown.getFirst()));
       }
+      Duration steady = Duration.ZERO;
       // The authority comes last because it serves the page, which browsers then take up.
       for (Server server : Iterables.concat(cluster.witnesses(), nodes, cluster.authorities())) {
         if (!server.isUp()) {
           continue;
         }
-        long loggedBefore = commandsAShard(cluster.awaitSettled());
-        Stopwatch took = Stopwatch.createStarted();
+        List<Server> behind = Recovery.await(nodes, steady);
+        if (!behind.isEmpty()) {
+          tell(
+              "After %d minutes, messages are still late at %s. So %s and the rest were left running. Repeat this at a quieter time."
+                  .formatted(Recovery.LIMIT.toMinutes(), behind, server));
+          return Exit.PENDING;
+        }
+        cluster.awaitSettled();
+        boolean crowded = Recovery.serveACrowd(nodes);
         server.stop();
         cluster.start(List.of(server));
-        long logged = commandsAShard(cluster.awaitSettled()) - loggedBefore;
-        boolean busy = logged > BUSY_COMMANDS_A_SECOND * (1 + took.elapsed().toSeconds());
+        cluster.awaitSettled();
         Optional<String> problem = cluster.awaitServing(server);
         show(server, problem);
         if (problem.isPresent()) {
@@ -133,9 +136,11 @@ final class ProcessCommands {
           return Exit.PENDING;
         }
         if (server.kind() == Server.Kind.WITNESS && cluster.witnesses().size() > 1) {
-          Uninterruptibles.sleepUninterruptibly(REDIAL);
-        } else if (nodes.contains(server) && !server.equals(nodes.getLast()) && busy) {
-          Uninterruptibles.sleepUninterruptibly(WARM_UP);
+          steady = REDIAL;
+        } else if (nodes.contains(server) && !server.equals(nodes.getLast()) && crowded) {
+          steady = WARM_UP;
+        } else {
+          steady = Duration.ZERO;
         }
       }
       return Exit.DONE;
@@ -145,18 +150,9 @@ final class ProcessCommands {
     private static List<Server> leadersLast(List<Server> nodes, ClusterStatus status) {
       List<String> leaders = status.getShardsList().stream().map(ShardStatus::getLeader).toList();
       return nodes.stream()
+          .filter(Server::isUp)
           .sorted(Comparator.comparing(it -> leaders.contains(it.name())))
           .toList();
-    }
-
-    /** The logs' mean length. Its growth is the only load that a node of 0.4.0 reports. */
-    private static long commandsAShard(ClusterStatus status) {
-      return (long)
-          status.getShardsList().stream()
-              .flatMap(shard -> shard.getReplicasList().stream())
-              .mapToLong(ReplicaStatus::getLastPosition)
-              .average()
-              .orElse(0);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -124,16 +125,27 @@ public final class Server {
   /** The server's own word on why it cannot do its job. A process may run and serve nobody. */
   public Optional<String> whyNotReady() {
     try {
-      URI ready = URI.create("http://" + HostAndPort.fromParts(host(), metricsPort()) + "/ready");
-      HttpURLConnection http = (HttpURLConnection) ready.toURL().openConnection(Proxy.NO_PROXY);
-      http.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-      http.setReadTimeout(ANSWER_TIMEOUT_MILLIS);
+      HttpURLConnection http = monitor("/ready");
       return http.getResponseCode() == HttpURLConnection.HTTP_OK
           ? Optional.empty()
           : Optional.of(new String(http.getErrorStream().readAllBytes(), UTF_8).strip());
     } catch (IOException e) {
       return Optional.of("it does not answer on port " + metricsPort());
     }
+  }
+
+  Scrape metrics() throws IOException {
+    try (InputStream text = monitor("/metrics").getInputStream()) {
+      return new Scrape(new String(text.readAllBytes(), UTF_8).lines().toList());
+    }
+  }
+
+  private HttpURLConnection monitor(String path) throws IOException {
+    URI uri = URI.create("http://" + HostAndPort.fromParts(host(), metricsPort()) + path);
+    HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    http.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    http.setReadTimeout(ANSWER_TIMEOUT_MILLIS);
+    return http;
   }
 
   /** Since the process started. Zero while it is down. */

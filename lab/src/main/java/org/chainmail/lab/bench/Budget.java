@@ -7,6 +7,7 @@ import com.google.common.collect.TreeBasedTable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.chainmail.cluster.Scrape;
 
 /** Where messages spent their time in the nodes, by the nodes' own histograms. Thread-safe. */
 final class Budget {

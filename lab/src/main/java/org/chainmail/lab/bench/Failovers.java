@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.Map;
+import org.chainmail.cluster.Scrape;
 
 /** How often leaders and devices moved during a run, by the nodes' own counters. Thread-safe. */
 final class Failovers {

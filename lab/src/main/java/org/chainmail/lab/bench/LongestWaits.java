@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.util.Map;
+import org.chainmail.cluster.Scrape;
 
 /** For each second and each stage, the node where it took longest. Thread-safe. */
 final class LongestWaits {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.chainmail.cluster.Scrape;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.bench.control.CpuMeter;
 import org.chainmail.lab.bench.control.HostFigures;

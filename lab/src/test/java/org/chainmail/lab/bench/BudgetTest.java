@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.chainmail.cluster.Scrape;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.monitor.Monitor;
 import org.junit.jupiter.api.Test;

@@ -185,6 +185,12 @@ public final class AuthorityServer implements AutoCloseable {
       return new Line(connection, peer);
     }
 
+    /** A server that hears of it serves nobody until the authority has renewed its TLS. */
+    @Override
+    public boolean sharesSuccession() {
+      return service.isLed();
+    }
+
     @Override
     public FrameHandler admitGuest(Connection connection) {
       return new Line(connection, null);

@@ -176,7 +176,8 @@ final class GroupHost implements Service, Fellows {
             .orElseGet(group::whyLeaderless));
   }
 
-  private boolean isLed() {
+  @Override
+  public boolean isLed() {
     return seat.office().isPresent() || (group.leader().isPresent() && group.isWhole());
   }
 

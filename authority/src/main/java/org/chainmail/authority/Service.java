@@ -25,6 +25,11 @@ interface Service extends AutoCloseable {
     return true;
   }
 
+  /** Whether this host, or one that it reaches, acts as the authority. Never blocks. */
+  default boolean isLed() {
+    return true;
+  }
+
   /** Those that are down or behind. */
   default long hostsMissing() {
     return 0;

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -97,6 +99,33 @@ class ReplacingKeysIT {
   }
 
   @Test
+  void chatGoesOnWhileThreeHostsStartOneByOneWithANewKey() throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up("--nodes=1", "--authorities=3");
+      ward.enroll("alice", "bob");
+      String chat = ward.create("alice", "Ward 7", "bob");
+      ward.onCluster("authority", "root", path("root")).succeeds();
+      LocalCluster cluster = LocalCluster.open(ward.dir());
+      cluster.authorities().parallelStream().forEach(Server::stop);
+      String old = cluster.fullestAuthorityFolder().toString();
+      replaceKey(ward, "new", "--not-stolen", old).succeeds();
+      cluster.installAuthority(folder.resolve("new"));
+
+      List<String> hosts = cluster.authorities().stream().map(Server::name).toList();
+      for (String host : hosts) {
+        assertThat(ward.onCluster("cluster", "start", host).exitStatus())
+            .isIn(Exit.DONE, Exit.PENDING);
+        ward.as("alice", "send", chat, host).succeeds();
+        assertThat(Ward.texts(ward.read("bob", chat))).endsWith(host);
+      }
+
+      ward.enroll("cy"); // Whom only the new key certifies.
+      ward.as("alice", "add", chat, "cy").succeeds();
+      assertThat(Ward.texts(ward.read("cy", chat))).isEqualTo(hosts);
+    }
+  }
+
+  @Test
   void aNodeAWitnessAnOperatorAndTheKeeperGoOnWithNewKeys() throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up("--nodes=1");
@@ -146,9 +175,11 @@ class ReplacingKeysIT {
     ward.onCluster("authority", "revoke", name, "--certificate=" + old).succeeds();
   }
 
-  private Typed replaceKey(Ward ward, String out, String theft) {
-    return ward.onCluster(
-        "authority", "replace-key", "--root", path("root"), theft, "--apply", "--out", path(out));
+  private Typed replaceKey(Ward ward, String out, String... more) {
+    String[] words = {
+      "authority", "replace-key", "--root", path("root"), "--apply", "--out", path(out)
+    };
+    return ward.onCluster(ObjectArrays.concat(words, more, String.class));
   }
 
   private String path(String name) {

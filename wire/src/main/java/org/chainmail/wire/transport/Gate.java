@@ -20,6 +20,11 @@ public interface Gate {
     return Optional.empty();
   }
 
+  /** Whether to tell, just now, of a replacement of the authority's key. */
+  default boolean sharesSuccession() {
+    return true;
+  }
+
   /** A peer with no certificate yet. Its frames stay small and its time short. */
   default FrameHandler admitGuest(Connection connection) throws Disconnect {
     throw new Disconnect(Disconnect.Reason.NOT_CERTIFIED, "enrol this device first");

@@ -157,7 +157,10 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
 
   private void sendPartOfLegacy() throws Disconnect {
     Legacy legacy = trust.keys().legacy().orElse(null);
-    if (legacy == null || partsSent >= legacy.partCount() || !connection.isWritable()) {
+    if (legacy == null
+        || !gate.sharesSuccession()
+        || partsSent >= legacy.partCount()
+        || !connection.isWritable()) {
       throw new Disconnect(Disconnect.Reason.CLOSED, "there is no more of a succession to send");
     }
     connection.startHandshakeStep();

@@ -16,6 +16,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.authority.DeviceSupport;
 import org.chainmail.wire.authority.Levels;
+import org.chainmail.wire.directory.LevelSupport;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class DeviceLevels {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceLevels.class);
   private static final int FILE_BYTES = 1 << 30;
-  private static final int USERS_NAMED = 1000;
 
   private record Straggler(String user, long lastUsedMillis) {}
 
@@ -90,7 +90,7 @@ final class DeviceLevels {
                         .thenComparing(Straggler::user))
                 .map(Straggler::user)
                 .distinct()
-                .limit(USERS_NAMED)
+                .limit(LevelSupport.USERS_NAMED)
                 .toList())
         .build();
   }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.chainmail.frames.directory.AuthorityRefusal;
@@ -28,7 +29,8 @@ final class LevelDesk {
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
   private static final int RELEASE_CHARS = 40;
 
-  private record Heard(Certificate server, Levels.Server said, long atNanos) {}
+  private record Heard(
+      Certificate server, Levels.Server said, List<String> oldPrograms, long atNanos) {}
 
   private final Authority authority;
   private final Fellows fellows;
@@ -53,7 +55,10 @@ final class LevelDesk {
         following.put(
             caller,
             new Heard(
-                server, describe(server.subject().name(), release, supported), System.nanoTime()));
+                server,
+                describe(server.subject().name(), release, supported),
+                follow.getOldProgramsList(),
+                System.nanoTime()));
       }
       notifyAll();
     }
@@ -65,9 +70,17 @@ final class LevelDesk {
   }
 
   Levels report(GetLevels request) throws IOException, InterruptedException {
+    List<Heard> heard = request.getAfresh() ? callTheRoll() : heard();
     return Levels.newBuilder()
         .setActive(authority.directory().level().number())
-        .addAllServers(servers(request.getAfresh() ? callTheRoll() : heard()))
+        .addAllServers(servers(heard))
+        .addAllOldPrograms(
+            heard.stream()
+                .flatMap(it -> it.oldPrograms.stream())
+                .distinct()
+                .sorted()
+                .limit(LevelSupport.USERS_NAMED)
+                .toList())
         .addAllDevices(authority.hearsay().levels.stragglers())
         .build();
   }
@@ -87,6 +100,10 @@ final class LevelDesk {
     if (!obstacles.isEmpty()) {
       throw new AuthorityRefusal(
           "nothing was changed, because " + String.join(", and ", obstacles));
+    }
+    Optional<String> oldPrograms = support.oldPrograms();
+    if (oldPrograms.isPresent()) {
+      throw new AuthorityRefusal("nothing was changed. " + oldPrograms.get());
     }
     if (support.devicesBelow(wanted) > order.getMostShutOut()) {
       throw new AuthorityRefusal(

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +22,6 @@ import picocli.CommandLine.Parameters;
       "It never goes down, and no server can then go back to a release that lacks it."
     })
 final class LevelCommand extends AuthorityAction {
-  private static final int USERS_SHOWN = 20;
-
   @Parameters(arity = "0..1", paramLabel = "LEVEL", description = "The level to raise it to.")
   @Nullable Integer number;
 
@@ -72,6 +69,10 @@ final class LevelCommand extends AuthorityAction {
           "Nothing was changed, because %s. Run this release on every server. If one is gone for good, revoke its certificate: 'chainmail authority list NAME' shows it."
               .formatted(String.join(", and ", obstacles)));
     }
+    Optional<String> oldPrograms = support.oldPrograms();
+    if (oldPrograms.isPresent()) {
+      throw new CommandFailure("Nothing was changed. " + oldPrograms.get());
+    }
     tell(LevelReport.devicesBelow(support, wanted));
     if (support.devicesBelow(wanted) > mostShutOut) {
       throw new CommandFailure(
@@ -97,14 +98,14 @@ final class LevelCommand extends AuthorityAction {
               .put("supports", heard ? server.getSupported() : null));
     }
     List<String> users = support.usersBelow(Level.NEWEST);
-    String whose =
-        users.isEmpty()
-            ? ""
-            : "\nTheir users: "
-                + String.join(", ", Iterables.limit(users, USERS_SHOWN))
-                + (users.size() > USERS_SHOWN ? ". --json lists up to 1,000." : ".");
+    String whose = users.isEmpty() ? "" : "\nTheir users: " + LevelSupport.some(users);
+    String programs = support.oldPrograms().map(it -> "\n" + it).orElse("");
     print(
-        report.sentence().orElseThrow() + whose + "\n\n" + table,
-        report.json().put("servers", servers).put("users_below_newest", users));
+        report.sentence().orElseThrow() + whose + programs + "\n\n" + table,
+        report
+            .json()
+            .put("servers", servers)
+            .put("users_below_newest", users)
+            .put("users_of_old_programs", support.levels().getOldProgramsList()));
   }
 }

@@ -75,6 +75,7 @@ class RaisingTheLevelIT {
 
     assertThat(sendInTheNewForm()).isEqualTo(new Outcome.Refused(Refusal.LEVEL_TOO_LOW));
 
+    anOldBotHoldsTheLevelDownWhileItRuns();
     crashWhileRaising();
     raise("--shut-out=1").succeeds();
     assertThat(next.status().at("/levels/active").asText()).isEqualTo(LEVEL);
@@ -99,6 +100,18 @@ class RaisingTheLevelIT {
     return next.onCluster(
         Stream.concat(Stream.of("cluster", "level", LEVEL), Stream.of(options))
             .toArray(String[]::new));
+  }
+
+  private void anOldBotHoldsTheLevelDownWhileItRuns() {
+    Typed bot = last.as("bob", "read", chat, "--follow");
+    await().atMost(Typed.PATIENCE).until(() -> bot.out().contains("while n3 is down"));
+    assertThat(raise("--shut-out=1000").exitsWith(Exit.ERROR).err())
+        .contains("without saying so: 1, of bob.");
+    bot.kill();
+    await()
+        .atMost(Typed.PATIENCE)
+        .pollInSameThread()
+        .until(() -> !next.onCluster("cluster", "level").succeeds().out().contains("1, of bob."));
   }
 
   /** Every server is killed as soon as the authority has begun to write. */

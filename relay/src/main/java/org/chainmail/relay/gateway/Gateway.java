@@ -168,6 +168,9 @@ public final class Gateway implements Gate {
     @Override
     public void onIntroduced(Session session, Level supported) {
       mirror.noteSupport(session.peer(), supported);
+      if (session.isOldProgram()) {
+        mirror.noteOldProgram(session.peer(), true);
+      }
     }
 
     @Override
@@ -188,6 +191,9 @@ public final class Gateway implements Gate {
 
     @Override
     public void onClose(Session session) {
+      if (session.isOldProgram()) {
+        mirror.noteOldProgram(session.peer(), false);
+      }
       sessions.remove(session);
     }
   }

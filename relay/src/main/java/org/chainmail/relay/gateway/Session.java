@@ -155,6 +155,11 @@ final class Session implements FrameHandler {
     onWritabilityChanged();
   }
 
+  /** A bot of 0.4.0 does not say that it is shut out, as its page does. */
+  boolean isOldProgram() {
+    return Level.ONE.equals(supported) && !connection.isSealed();
+  }
+
   /** A device that could misread what is written at a level must be sent none of it. */
   boolean closeIfBelow(Level active) {
     boolean outdated = supported != null && supported.isBelow(active);

@@ -23,6 +23,9 @@ public interface DirectoryCopy {
   /** The authority is told, so that it can say whom a higher level would shut out. */
   default void noteSupport(Certificate device, Level highest) {}
 
+  /** A connection of 0.4.0 that is no browser's has begun or ended. It holds the level down. */
+  default void noteOldProgram(Certificate device, boolean connected) {}
+
   /** For the authority's log, once a command has been carried out. Blocks for the disk. */
   default void noteAct(Certificate operator, String action, String detail) {}
 

@@ -176,6 +176,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   @Override
+  public void noteOldProgram(Certificate device, boolean connected) {
+    support.noteOldProgram(device.subject().name(), connected);
+  }
+
+  @Override
   public void noteAct(Certificate operator, String action, String detail) {
     acts.add(
         ActChain.act(operator, System.currentTimeMillis())
@@ -293,6 +298,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
               .setRevocationHead(knownHead)
               .setSupportedLevel(Level.NEWEST.number())
               .setRelease(Release.NAME)
+              .addAllOldPrograms(support.oldPrograms())
               .addAllDevices(support.take(USES_PER_REQUEST));
       Iterables.limit(Iterables.consumingIterable(used), USES_PER_REQUEST)
           .forEach(device -> follow.addUsed(Protos.bytes(device)));

@@ -1,5 +1,6 @@
 package org.chainmail.wire.directory;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -8,6 +9,9 @@ import org.chainmail.wire.authority.Levels;
 
 /** The authority's account of who supports which feature level. */
 public record LevelSupport(Levels levels) {
+  public static final int USERS_NAMED = 1000;
+  private static final int USERS_SHOWN = 20;
+
   public Level active() {
     return Level.stated(levels.getActive());
   }
@@ -23,6 +27,25 @@ public record LevelSupport(Levels levels) {
                     : "%s runs %s, which has no %s"
                         .formatted(server.getName(), server.getRelease(), wanted))
         .toList();
+  }
+
+  /** Whole sentences, while the level cannot rise because such programs are connected. */
+  public Optional<String> oldPrograms() {
+    List<String> users = levels.getOldProgramsList();
+    return users.isEmpty() || Level.ONE.isBelow(active())
+        ? Optional.empty()
+        : Optional.of(
+            "Users whose bot, command or app of 0.4.0 is connected, and could stop receiving without saying so: %d%s, of %s Update or stop those programs, or revoke their devices."
+                .formatted(
+                    users.size(), users.size() < USERS_NAMED ? "" : " or more", some(users)));
+  }
+
+  /** The end of a sentence. */
+  public static String some(List<String> users) {
+    return String.join(", ", Iterables.limit(users, USERS_SHOWN))
+        + (users.size() > USERS_SHOWN
+            ? ". 'chainmail cluster level --json' lists up to 1,000."
+            : ".");
   }
 
   public int devicesBelow(Level wanted) {

@@ -228,7 +228,8 @@ public final class Connection {
     pipeline.addBefore(pipeline.context(Events.class).name(), null, new SealingCodec(frames));
   }
 
-  boolean isSealed() {
+  /** As a browser's is. */
+  public boolean isSealed() {
     return sealing != null;
   }
 

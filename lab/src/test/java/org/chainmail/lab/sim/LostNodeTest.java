@@ -2,12 +2,15 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -77,6 +80,43 @@ class LostNodeTest {
     homeOf(it.nurse, it).machine().cutPower();
 
     assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, SOON)).isTrue();
+  }
+
+  @Test
+  void theLastMessageArrivesWheneverACutBeginsAndEnds() {
+    SimulatedWard it = wardWhere(ward -> leaders(ward).size() == 1);
+    it.nurse.setLie(ServerRole.WITNESS, _ -> List.of()); // Its notices would mend a loss too.
+    Random chance = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      long held = headOn(it.nurse, it);
+      Duration cutFor = Duration.ofMillis(50L << chance.nextInt(10));
+      Duration cutAt = Duration.ofMillis(20);
+      long afterMicros = chance.nextLong(-3000, 2000L << chance.nextInt(11));
+      Duration sendAt =
+          cutAt.plus(chance.nextBoolean() ? cutFor : Duration.ZERO).plusNanos(1000 * afterMicros);
+      List<SimulatedNode> both = List.of(homeOf(it.nurse, it), leaders(it).getFirst());
+      List<SimulatedNode> site = chance.nextBoolean() ? both : List.of(both.get(chance.nextInt(2)));
+      List<Runnable> mends = new ArrayList<>();
+      Map<Duration, Runnable> plan =
+          ImmutableSortedMap.of(
+              cutAt,
+              () -> site.forEach(node -> mends.add(node.machine().unplug())),
+              cutAt.plus(cutFor),
+              () -> mends.forEach(Runnable::run),
+              sendAt.plusNanos(1),
+              () -> it.beginSending(it.doctor, "stop dose"));
+      Duration now = Duration.ZERO;
+      for (Map.Entry<Duration, Runnable> step : plan.entrySet()) {
+        it.world.runFor(step.getKey().minus(now));
+        now = step.getKey();
+        step.getValue().run();
+      }
+
+      assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, Duration.ofSeconds(10)))
+          .as("round %d", round)
+          .isTrue();
+      it.world.runFor(Duration.ofSeconds(5L << chance.nextInt(6)));
+    }
   }
 
   @Test

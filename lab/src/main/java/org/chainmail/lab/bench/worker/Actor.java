@@ -299,10 +299,10 @@ final class Actor implements DeviceListener, Route {
   @Override
   public void onMessage(Message message) {
     long now = stage.clock.nowMicros();
-    if (stage.isOver(now)) {
+    long place = Place.of(message.index(), message.hash());
+    if (noteIfTooLate(place, now)) {
       return;
     }
-    long place = Place.of(message.index(), message.hash());
     if (message.legibility() == Message.Legibility.AWAITING_KEY) {
       stage.script.ledger().recordLocked(number, place);
       lockedTurns.put(place, ++turns);
@@ -324,14 +324,22 @@ final class Actor implements DeviceListener, Route {
     long place = Place.of(message.index(), message.hash());
     Integer turn = lockedTurns.remove(place);
     long now = stage.clock.nowMicros();
-    Stamp stamp = turn == null || stage.isOver(now) ? null : stage.checkContent(message);
+    Stamp stamp = turn == null || noteIfTooLate(place, now) ? null : stage.checkContent(message);
     if (turn != null && stamp != null) {
       onShown(new Shown(message, stamp, place), turn, now);
     }
   }
 
+  private boolean noteIfTooLate(long place, long nowMicros) {
+    boolean over = stage.isOver(nowMicros);
+    if (over) {
+      stage.script.ledger().recordTooLate(number, place);
+    }
+    return over;
+  }
+
   private void onShown(Shown shown, int turn, long nowMicros) {
-    if (stage.isOver(nowMicros)) {
+    if (noteIfTooLate(shown.place(), nowMicros)) {
       return;
     }
     switch (shown.stamp().source()) {

@@ -33,9 +33,10 @@ final class DeliveryBook {
   /** 0, or how many messages the device had been shown, then the microseconds that it took. */
   private final long[] arrivals;
 
-  private final Set<Locked> locked = ConcurrentHashMap.newKeySet();
+  private final Set<Copy> locked = ConcurrentHashMap.newKeySet();
+  private final Set<Copy> tooLate = ConcurrentHashMap.newKeySet();
 
-  private record Locked(int device, long place) {}
+  private record Copy(int device, long place) {}
 
   /** Takes messages in order. */
   static final class Builder {
@@ -106,11 +107,19 @@ final class DeliveryBook {
 
   /** The device gave up waiting for a message's key and went on: late, not lost. Thread-safe. */
   void recordLocked(int device, long place) {
-    locked.add(new Locked(device, place));
+    locked.add(new Copy(device, place));
+  }
+
+  void recordTooLate(int device, long place) {
+    tooLate.add(new Copy(device, place));
+  }
+
+  boolean wasTooLate(int device, long place) {
+    return tooLate.contains(new Copy(device, place));
   }
 
   boolean wasLocked(int device, long place) {
-    return locked.contains(new Locked(device, place));
+    return locked.contains(new Copy(device, place));
   }
 
   /**

@@ -90,14 +90,11 @@ final class Judge {
     if (ledger.wasLocked(device, placeOf(message))) {
       return "the recipient never got the key";
     }
-    // A late worker goes on sending after the others have taken their devices offline.
-    long savedAtMicros = ledger.atMicros(message) + fates.getSavedMicros(message);
-    return troubleOf
-        .apply(device)
-        .orElse(
-            savedAtMicros > stopMicros - 1_000_000
-                ? "the send was saved in the recipient's last second, or later"
-                : "the recipient thought itself up to date");
+    // Devices run on for a while after the end, and say what ails them only then.
+    if (ledger.wasTooLate(device, placeOf(message))) {
+      return "it was shown only after the run had ended";
+    }
+    return troubleOf.apply(device).orElse("the recipient thought itself up to date");
   }
 
   private void timeApart(Cohorts cohorts, int message, int device, int sample, Figures figures) {

@@ -118,14 +118,15 @@ class JudgeTest {
   }
 
   @Test
-  void aSendThatIsSavedAfterItsRecipientStoppedIsNotTakenForALostPush() {
-    send(T, Standing.TIMED, 1);
-    fates.setSavedMicros(0, (int) (STOP - T + 1));
+  void aMessageThatIsShownAfterTheEndIsNotTakenForALostPush() {
+    send(T, Standing.TIMED, 1, 2);
+    show(0, 2, T + 1000);
+    ledger.recordTooLate(1, place(10));
 
     judge().explainUndelivered(_ -> Optional.empty(), tally);
 
     assertThat(tally.getUndeliveredMap())
-        .isEqualTo(Map.of("the send was saved in the recipient's last second, or later", 1L));
+        .isEqualTo(Map.of("it was shown only after the run had ended", 1L));
   }
 
   @Test

@@ -52,11 +52,12 @@ final class ProcessCommands {
       LocalCluster cluster = dir.open();
       Server server = cluster.server(name);
       cluster.start(List.of(server));
-      Optional<String> problem = cluster.awaitServing(server);
-      show(server, problem);
       // Nodes that are started one by one cannot serve until a majority have been.
+      // This is asked before the wait, which is short if one is down, though it starts meanwhile.
       boolean awaitsOtherNodes =
           server.kind() == Server.Kind.NODE && !cluster.nodes().stream().allMatch(Server::isUp);
+      Optional<String> problem = cluster.awaitServing(server);
+      show(server, problem);
       return problem.isEmpty() || awaitsOtherNodes ? Exit.DONE : Exit.PENDING;
     }
   }

@@ -86,6 +86,24 @@ class RepairIT {
   }
 
   @Test
+  void aStartThatDidNotWaitIsNotFailedByNodesThatStartMeanwhile(@TempDir Path folder)
+      throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up();
+      LocalCluster cluster = LocalCluster.open(ward.dir());
+      cluster.nodes().forEach(Server::kill);
+      Typed starting = ward.onCluster("cluster", "start", "n1");
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(() -> cluster.server("n1").whyNotReady().orElseThrow().contains("leader"));
+
+      cluster.nodes().forEach(Server::start);
+
+      starting.succeeds();
+    }
+  }
+
+  @Test
   void aCommandThatWatchesTheClusterOutlastsAPowerCut(@TempDir Path folder) throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up();

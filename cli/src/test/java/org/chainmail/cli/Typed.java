@@ -52,7 +52,7 @@ final class Typed {
 
   /** Ends the input, waits for the command, and checks its exit status. */
   Typed exitsWith(int status) {
-    assertThat(exitStatus()).as("%s%n%s", words, err()).isEqualTo(status);
+    assertThat(exitStatus()).as("%s%n%s%n%.500s", words, err(), out()).isEqualTo(status);
     return this;
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
@@ -202,7 +203,7 @@ final class Playback implements DeviceListener {
       throws InterruptedException, ExecutionException {
     this.warn = warn;
     boolean wasMember = true;
-    List<String> warned = List.of();
+    FollowersWarnings warnings = new FollowersWarnings(Ticker.systemTicker());
     boolean ledOn = false;
     int disowning = conversation.summary().join().disowning();
     while (true) {
@@ -218,11 +219,7 @@ final class Playback implements DeviceListener {
       if (status.state() == Status.State.FORKED) {
         return;
       }
-      List<String> warnings = Wording.warnings(summary);
-      if (!warnings.equals(warned)) {
-        warnings.forEach(warn);
-        warned = warnings;
-      }
+      warnings.toGive(Wording.warnings(summary)).forEach(warn);
       step.run();
       // Where it has gone on, the successor's members count.
       boolean isMember =
@@ -237,8 +234,12 @@ final class Playback implements DeviceListener {
         return;
       }
       ledOn = summary.successor().isPresent();
-      changes.acquire();
-      changes.drainPermits();
+      if (warnings.holdsOneBack()) {
+        var _ = awaitChange(WAKE_INTERVAL);
+      } else {
+        changes.acquire();
+        changes.drainPermits();
+      }
     }
   }
 

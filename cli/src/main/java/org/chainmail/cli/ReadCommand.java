@@ -24,8 +24,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "read", description = "Catch up, and print a conversation's verified messages.")
 final class ReadCommand extends DeviceAction {
   /** Long enough for a colleague's device that is online to grant a key. */
-  private static final Duration KEY_PATIENCE = Duration.ofSeconds(3);
-
   private static final Duration SHARING_INTERVAL = Duration.ofSeconds(5);
 
   @Parameters(paramLabel = "CONV", description = CONVERSATION)
@@ -138,7 +136,7 @@ final class ReadCommand extends DeviceAction {
 
   private static boolean awaitKeys(Conversation conversation, Playback playback)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + KEY_PATIENCE.toNanos();
+    long deadlineNanos = System.nanoTime() + FollowersWarnings.KEY_PATIENCE.toNanos();
     while (conversation.summary().join().status().waitingFor().contains(Status.Wait.KEY)) {
       if (!playback.awaitChange(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
         return false;

@@ -180,8 +180,12 @@ final class Wording {
                                 : "Sends wait.")));
     status.waitingFor().stream()
         .filter(wait -> wait != Status.Wait.RELAY)
-        .forEach(wait -> warnings.add("Waiting for " + wait.explanation() + "."));
+        .forEach(wait -> warnings.add(of(wait)));
     return warnings;
+  }
+
+  static String of(Status.Wait wait) {
+    return "Waiting for " + wait.explanation() + ".";
   }
 
   static String of(Alarm alarm) {

@@ -1,0 +1,38 @@
+package org.chainmail.cli;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Status;
+
+/** Which warnings a follower gives. Every new key is missing for a moment, which is no news. */
+final class FollowersWarnings {
+  static final Duration KEY_PATIENCE = Duration.ofSeconds(3);
+  private static final String NO_KEY = Wording.of(Status.Wait.KEY);
+
+  private final Stopwatch withoutKey;
+  private List<String> given = List.of();
+
+  FollowersWarnings(Ticker ticker) {
+    withoutKey = Stopwatch.createUnstarted(ticker);
+  }
+
+  /** Takes all that hold now. Empty if nothing has changed. */
+  List<String> toGive(List<String> all) {
+    if (!all.contains(NO_KEY)) {
+      withoutKey.reset();
+    } else if (!withoutKey.isRunning()) {
+      withoutKey.start();
+    }
+    boolean overdue = withoutKey.elapsed().compareTo(KEY_PATIENCE) >= 0;
+    List<String> before = given;
+    given = all.stream().filter(it -> overdue || !it.equals(NO_KEY)).toList();
+    return given.equals(before) ? List.of() : given;
+  }
+
+  /** If so, ask again soon, though nothing changes. */
+  boolean holdsOneBack() {
+    return withoutKey.isRunning() && !given.contains(NO_KEY);
+  }
+}

@@ -15,4 +15,13 @@ A new disk inherits the wait from whoever fills it, and a witness confirms no ch
 
 **Not chosen:** calling a removal done only once two witnesses hold it. That adds a crossing between sites to every removal, and does nothing for a list of two.
 
-**Left.** A list of bare addresses names nobody to wait for. Nor does anyone wait if every witness that knew the earlier list is lost at once.
+**A list of bare addresses** names nobody, so nobody was awaited. Each witness now learns from the feeds which certificate holds each position, and stores that name. When the addresses change, it waits for every such name until that witness has been heard out under the new list.
+One that is off such a list cannot follow it, so `/ready` asks for a list with names. `oneThatIsTakenOffAListOfAddressesIsAwaitedToo` failed before this. Witnesses that were certified under one name cannot be told apart.
+
+**Left.** Nobody waits if every disk that knew the earlier list is lost at once (`theWaitOutlastsTheLossOfAllThoseDisksAtOnce`, expected to fail). Empty witnesses then see just what those of a new cluster do. These were weighed, and not built:
+
+| Who else could remember | Why not |
+|---|---|
+| The authority, every name that it ever listed | It does not know who has handed over. After any such loss, restored wards would wait for witnesses that were scrapped years ago |
+| The authority, told of each handover | It would work, but needs a new kind of record in the directory, and so a feature level |
+| The nodes | The witnesses are there to check them |

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
@@ -24,6 +25,11 @@ final class AwaitedHandovers {
   private static final byte[] OWNED = {'O'}; // -> each listed or awaited witness's partitions
 
   private final ConversationStore store;
+  private final String ownName;
+
+  /** By the names in the list, which may be mere positions. All else goes by certified names. */
+  private final Map<String, Share> places = new HashMap<>();
+
   private final Map<String, Share> listed = new HashMap<>();
 
   /** What each owns under the present list, and what it has yet to hand over. */
@@ -32,7 +38,8 @@ final class AwaitedHandovers {
   private final Map<String, Share> awaited = new HashMap<>();
   private boolean unsaved;
 
-  AwaitedHandovers(ConversationStore store) {
+  AwaitedHandovers(ConversationStore store, String ownName) {
+    this.ownName = ownName;
     this.store = store;
     byte[] stored = store.facts().get(WitnessTuning.RECORDS, OWNED);
     if (stored != null) {
@@ -41,15 +48,20 @@ final class AwaitedHandovers {
     }
   }
 
-  void follow(Ownership next) {
-    listed.clear();
+  /** A list of addresses names nobody, so only those who were heard out under it count as on it. */
+  void follow(Ownership next, Predicate<String> wasHeardOut) {
+    places.clear();
     for (ListedWitness witness : next.witnesses()) {
       IntStream all = IntStream.range(0, Pairing.PARTITIONS);
-      listed.put(witness.name(), Share.of(all.filter(it -> next.ownersOf(it).contains(witness))));
+      places.put(witness.name(), Share.of(all.filter(it -> next.ownersOf(it).contains(witness))));
     }
-    listed.remove(next.ownName());
-    listed.keySet().removeIf(CurrentOwnership::isOnlyAPosition);
-    owned.remove(next.ownName());
+    listed.clear();
+    listed.putAll(
+        CurrentOwnership.isOnlyAPosition(next.ownName())
+            ? Maps.filterKeys(owned, wasHeardOut::test)
+            : places);
+    listed.remove(ownName);
+    owned.remove(ownName);
     listed.forEach((name, share) -> owned.merge(name, share, Share::plus));
     owned.values().removeIf(Share::isEmpty);
     awaited.clear();
@@ -73,9 +85,26 @@ final class AwaitedHandovers {
   /** A new disk knows no earlier list, so it takes over the waits of those who fill it. */
   void inherit(String name, Share partitions) {
     Share more = partitions.minus(owned.getOrDefault(name, Share.NONE));
-    if (!more.isEmpty()) {
+    if (!more.isEmpty() && !name.equals(ownName)) {
       owned.merge(name, more, Share::plus);
       awaited.merge(name, more, Share::plus);
+      save();
+    }
+  }
+
+  /** Under the present list, in which that witness has the given place. */
+  void onHeardOut(String place, String certified) {
+    if (!CurrentOwnership.isOnlyAPosition(place)) {
+      stopAwaiting(place);
+      return;
+    }
+    Share share = places.get(place);
+    if (share == null || certified.equals(ownName)) {
+      return;
+    }
+    listed.merge(certified, share, Share::plus);
+    stopAwaiting(certified);
+    if (!listedFor(certified).equals(owned.put(certified, listedFor(certified)))) {
       save();
     }
   }

@@ -33,6 +33,7 @@ abstract class DialledLink implements FrameHandler {
   private @Nullable Connection connection;
   private @Nullable FrameBatch outgoing;
   private boolean dialling;
+  private boolean dialledBefore;
   private boolean retired;
   private long probedAtNanos;
   private int unansweredProbes;
@@ -59,6 +60,11 @@ abstract class DialledLink implements FrameHandler {
 
   final boolean isConnected() {
     return connection != null;
+  }
+
+  /** Whether it is connected, or its first dial has yet to end. */
+  final boolean isConnectedOrNew() {
+    return connection != null || !dialledBefore;
   }
 
   final boolean seemsSilent() {
@@ -98,7 +104,13 @@ abstract class DialledLink implements FrameHandler {
       probedAtNanos = nowNanos;
       failedDials++;
       dialling = true;
-      dialler.dial(witness.address(), this::open).whenComplete((_, _) -> dialling = false);
+      dialler
+          .dial(witness.address(), this::open)
+          .whenComplete(
+              (_, _) -> {
+                dialling = false;
+                dialledBefore = true;
+              });
     } else if (connection != null && nowNanos - probedAtNanos >= PROBING.toNanos()) {
       probedAtNanos = nowNanos;
       if (areProbesAnswered() && ++unansweredProbes > MOST_UNANSWERED_PROBES) {

@@ -79,15 +79,19 @@ final class OwnerRoutes {
     return link.isConnected() && !byPosition.get(link.route().way().server()).seemsSilent();
   }
 
-  /** Whether each partition's reports have a way to go. */
+  /**
+   * Whether each partition's reports have a way to go. Among pairs, a new link leads to an owner
+   * that has just said that it is ready.
+   */
   boolean reachAll() {
     return byPartition.size() == ownership.partitions()
         && links.stream()
             .allMatch(
                 link ->
-                    link.isConnected()
-                        && (ownership.isPaired()
-                            || byPosition.get(link.route().way().lead()).isConnected()));
+                    ownership.isPaired()
+                        ? link.isConnectedOrNew()
+                        : link.isConnected()
+                            && byPosition.get(link.route().way().lead()).isConnected());
   }
 
   void follow(Ownership next) {

@@ -41,6 +41,8 @@ final class Standing {
   private static final String NOT_HANDED_OVER =
       "witness %s has not handed over what it owned. Start it, or if its disk is lost for good, an"
           + " empty one under its name";
+  private static final String NEEDS_NAMES =
+      ". If it is off the list, the authority must list the others by name";
 
   /** For the witnesses that are up to connect. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -51,13 +53,13 @@ final class Standing {
   /** One connection on which another witness feeds this one. */
   static final class Source {
     private final String name;
-    private final byte[] key;
+    private final String certified;
     private Share fed = Share.NONE;
     private long heardAtNanos;
 
     private Source(String name, UserId certified) {
       this.name = name;
-      key = new Encoder().u8(MARK).name(certified.name()).toBytes();
+      this.certified = certified.name();
     }
   }
 
@@ -87,10 +89,10 @@ final class Standing {
   private long reportedAtNanos;
   private volatile Optional<String> whyNotReady = Optional.of("it is starting");
 
-  Standing(ConversationStore store, LongSupplier nanoTime) {
+  Standing(ConversationStore store, String certifiedName, LongSupplier nanoTime) {
     this.store = store;
     this.nanoTime = nanoTime;
-    handovers = new AwaitedHandovers(store);
+    handovers = new AwaitedHandovers(store, certifiedName);
     byte[] stored = store.facts().get(WitnessTuning.RECORDS, FILLED);
     filled = stored == null ? Share.NONE : Share.decode(Protos.bytes(stored));
   }
@@ -165,7 +167,7 @@ final class Standing {
     whyNotReady = Optional.of("the list of witnesses has just changed");
     if (next.hasFeeds()) {
       store.useNewForms();
-      handovers.follow(next);
+      handovers.follow(next, name -> handsOverAll(lastMarkOf(name)));
     }
   }
 
@@ -184,7 +186,7 @@ final class Standing {
   }
 
   Want wantFrom(Source source) {
-    FeedMark last = lastMarkOf(source);
+    FeedMark last = lastMarkOf(source.certified);
     return Want.newBuilder()
         .setOwned((ownership.hasFeeds() ? owned : Share.NONE).encode())
         .setFilled(filled.encode())
@@ -193,8 +195,12 @@ final class Standing {
         .build();
   }
 
-  private FeedMark lastMarkOf(Source source) {
-    byte[] stored = store.facts().get(WitnessTuning.RECORDS, source.key);
+  private static byte[] markKey(String certified) {
+    return new Encoder().u8(MARK).name(certified).toBytes();
+  }
+
+  private FeedMark lastMarkOf(String certified) {
+    byte[] stored = store.facts().get(WitnessTuning.RECORDS, markKey(certified));
     try {
       return stored == null ? FeedMark.getDefaultInstance() : FeedMark.parseFrom(stored);
     } catch (InvalidProtocolBufferException e) {
@@ -212,14 +218,21 @@ final class Standing {
         .onMark(mark);
     heard.put(source.name, source.fed.within(owned));
     fedWhole = fedWhole.plus(Share.decode(mark.getFilled()).within(owned));
-    store.facts().write(Changes.of(WitnessTuning.RECORDS, source.key, mark.toByteArray()));
+    store
+        .facts()
+        .write(Changes.of(WitnessTuning.RECORDS, markKey(source.certified), mark.toByteArray()));
     Share unfilled = owned.minus(filled);
     Maps.filterKeys(mark.getAwaitedMap(), name -> !name.equals(ownership.ownName()))
         .forEach((name, some) -> handovers.inherit(name, Share.decode(some).within(unfilled)));
-    // Under an earlier list it would go on confirming changes.
-    if (source.fed.includes(owned) && mark.getWitnessList() == ownership.fingerprint()) {
-      handovers.stopAwaiting(source.name);
+    if (handsOverAll(mark)) {
+      handovers.onHeardOut(source.name, source.certified);
     }
+  }
+
+  /** Under an earlier list its sender would go on confirming changes. */
+  private boolean handsOverAll(FeedMark mark) {
+    return Share.decode(mark.getFed()).includes(owned)
+        && mark.getWitnessList() == ownership.fingerprint();
   }
 
   /** That witness has filled these, and has had all that this one holds of them. */
@@ -320,7 +333,8 @@ final class Standing {
     if (!ownership.isListed()) {
       return Optional.of(WitnessService.UNLISTED + ", and has nothing left to hand over");
     }
-    return handovers.names().stream().findFirst().map(NOT_HANDED_OVER::formatted);
+    String advice = CurrentOwnership.isOnlyAPosition(ownership.ownName()) ? NEEDS_NAMES : "";
+    return handovers.names().stream().findFirst().map(it -> NOT_HANDED_OVER.formatted(it) + advice);
   }
 
   private Stream<String> awaitedFor(int partition) {

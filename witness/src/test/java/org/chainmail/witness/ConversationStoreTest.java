@@ -154,7 +154,7 @@ class ConversationStoreTest {
     long[] nanos = {0};
     run(
         store -> {
-          Standing standing = new Standing(store, () -> nanos[0]);
+          Standing standing = new Standing(store, "w1", () -> nanos[0]);
           standing.follow(new Ownership(both, "w1", Level.TWO));
           standing.onFrame(standing.onOpen("w2", new UserId("w2")));
           standing.review();

@@ -27,6 +27,7 @@ import org.chainmail.device.heads.Kept;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Machine;
@@ -257,6 +258,80 @@ class TwoOwnersTest extends DisasterWard {
     wipeInTurn();
 
     assertThat(keptForTheDoctor().orElseThrow().removals()).hasSize(PostLimits.REMOVALS + 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "2, 1", "0, 20", "1, 20", "2, 20"})
+  void noneStopsBeingReadyOnceOneHasRestarted(int restarted, int secondsDown) {
+    world.runFor(Duration.ofMinutes(1));
+    SimulatedWitness witness = site.witnesses().get(restarted);
+    witness.machine().kill();
+    world.runFor(Duration.ofSeconds(secondsDown));
+    witness.start();
+    world.runUntil(() -> witness.whyNotReady().isEmpty(), Duration.ofSeconds(20));
+
+    for (int millis = 0; millis < 40_000; millis += 10) {
+      assertThat(site.witnesses())
+          .as("after %d ms", millis)
+          .map(SimulatedWitness::whyNotReady)
+          .containsOnly(Optional.empty());
+      world.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "an answer without the removal")
+  void theWaitOutlastsTheLossOfAllThoseDisksAtOnce() {
+    var _ = delistTheOnlyHolderOfARemoval();
+    site.ownersOf(ward).forEach(SimulatedWard::wipe);
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(keptForTheDoctor()).as("an answer without the removal").isEmpty();
+  }
+
+  @Test
+  void oneThatIsTakenOffAListOfAddressesIsAwaitedToo() {
+    beginWithAddresses();
+    Runnable plugInFirst = unplugTheOnlyHolderOfARemoval();
+    List<SimulatedWitness> rest =
+        site.witnesses().stream().filter(it -> !it.equals(first)).toList();
+    listByAddress(rest);
+    assertThat(keptForTheDoctor()).isEmpty();
+    assertThat(second.whyNotReady().orElseThrow())
+        .contains(first.name() + " has not handed over", "by name");
+
+    plugInFirst.run();
+    site.listWitnesses(rest);
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(keptForTheDoctor().orElseThrow().removals()).hasSize(1);
+    assertThat(second.whyNotReady()).isEmpty();
+  }
+
+  @Test
+  void nobodyIsAwaitedAfterARestartUnderAListOfAddressesNorOnceThatIsGivenNames() {
+    beginWithAddresses();
+    listByAddress(site.witnesses());
+    assertThat(site.witnesses()).map(SimulatedWitness::whyNotReady).containsOnly(Optional.empty());
+
+    first.machine().kill();
+    site.listWitnesses(site.witnesses());
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(second.whyNotReady()).isEmpty();
+  }
+
+  private void beginWithAddresses() {
+    listByAddress(site.witnesses());
+    wipeWitnesses(); // They knew the names.
+    world.runFor(Duration.ofSeconds(30));
+  }
+
+  private void listByAddress(List<SimulatedWitness> listed) {
+    listed.forEach(witness -> witness.machine().kill());
+    site.listWitnessesByAddress(listed);
+    listed.forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofSeconds(30));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim.servers;
 
+import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.witness.Ownership;
 
 /** A hospital's servers. */
@@ -60,6 +62,14 @@ public record SimulatedServers(
   /** As an operator changes the authority's list. Each witness hears of it a little later. */
   public void listWitnesses(List<SimulatedWitness> listed) {
     authority.listWitnesses(listed.stream().map(SimulatedWitness::listing).toList());
+    relay.tellOf(listed);
+  }
+
+  /** As 0.4.0 listed them. Each goes by its own settings, and so must be started again. */
+  public void listWitnessesByAddress(List<SimulatedWitness> listed) {
+    List<HostAndPort> addresses = listed.stream().map(it -> it.listing().address()).toList();
+    listed.forEach(witness -> witness.configure(addresses));
+    authority.listWitnesses(ListedWitness.unnamed(addresses));
     relay.tellOf(listed);
   }
 

@@ -49,6 +49,7 @@ public final class SimulatedWitness implements Program {
   private final Machine machine;
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
+  private List<HostAndPort> configured = List.of();
   private Supplier<Optional<String>> readiness = () -> Optional.of("it has never run");
 
   SimulatedWitness(SimulatedAuthority authority, Network network, String name) {
@@ -58,6 +59,11 @@ public final class SimulatedWitness implements Program {
     machine = new Machine(authority.machine().world(), name, Machine.Uplink.DATA_CENTRE);
     signer = authority.certify(Role.WITNESS, name());
     mirror = authority.mirrorOn(machine);
+  }
+
+  /** The addresses in its own settings, from its next start. */
+  void configure(List<HostAndPort> all) {
+    configured = all;
   }
 
   ListedWitness listing() {
@@ -74,8 +80,8 @@ public final class SimulatedWitness implements Program {
         Path.of("heads"),
         InetSocketAddress.createUnresolved(own.getHost(), own.getPort()),
         Optional.empty(),
-        List.of(),
-        0,
+        configured,
+        Math.max(0, configured.indexOf(own)),
         WitnessConfig.LONGEST_ROUND,
         WitnessConfig.DEFAULT_MAX_DEVICES,
         TABLE_BYTES);

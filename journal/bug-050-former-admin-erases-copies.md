@@ -23,4 +23,7 @@ The rest is open. She and the relay can still have someone removed, or serve a n
 | The same, if it has seen a pledge | Pledges that were waiting reach the new disk too |
 | **The same, if its store is a week older than the notice** | Chosen. Otherwise it says nothing, and all is as before |
 
-`FormerRulerTest` now passes with such a witness, and `UndatedEntriesTest` has the honest cases. Left: a younger witness, and a joiner whose checkpoint lies past the order. A witness that was rolled back gives too small a size. An honest order that never reached a witness causes an alarm on new devices, once its author is unseated.
+`FormerRulerTest` now passes with such a witness, and `UndatedEntriesTest` has the honest cases. Left: a younger witness. A witness that was rolled back gives too small a size. An honest order that never reached a witness causes an alarm on new devices, once its author is unseated.
+
+**A joiner whose checkpoint lies past the order** got no alarm, since only orders that were verified going forward were noted. But it must read back past the order before it reaches anything that the order erased.
+`UndatedOrders` now looks for the order there, once. `FormerRulerTest.norForADeviceThatJoinsPastHerOrder` fails without that.

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.BrokenChain;
@@ -26,6 +27,7 @@ import org.chainmail.protocol.Kind;
  */
 record UndatedOrders(DeviceStore store, OldChainExaminer examiner) {
   private static final String NOTE = "undated-order/";
+  private static final String BEFORE_JOINING = "order-before-joining/";
 
   void check(ConversationState old) {
     View view = old.view();
@@ -40,8 +42,8 @@ record UndatedOrders(DeviceStore store, OldChainExaminer examiner) {
     if (later.isEmpty()) {
       return;
     }
-    long index = RulingProofs.furthestOrderIn(old.id(), store);
     FormerRulers former = FormerRulers.of(view, later, store);
+    long index = former.users().isEmpty() ? 0 : furthestOrderIn(old);
     if (index == 0
         || old.entries(index, index).stream()
             .noneMatch(order -> former.users().contains(order.entry().sender().subject()))) {
@@ -63,6 +65,33 @@ record UndatedOrders(DeviceStore store, OldChainExaminer examiner) {
                           erased,
                           "it was erased on a former admin's order, which turned up only after a restore")));
     }
+  }
+
+  /**
+   * 0 if it is not held. One who joined past it reads back to it before reaching what it erased.
+   */
+  private long furthestOrderIn(ConversationState old) {
+    long verified = RulingProofs.furthestOrderIn(old.id(), store);
+    long before = old.view().access().erasedBefore();
+    Origin origin = old.view().origin();
+    if (verified > 0 || origin.oldest() >= before) {
+      return verified;
+    }
+    String note = BEFORE_JOINING + old.id();
+    return store
+        .note(note, Decoder::u64)
+        .orElseGet(
+            () -> {
+              long found =
+                  entries(old, before, origin.joined().size())
+                      .filter(it -> it.entry().header().kind() == Kind.ERASE)
+                      .filter(it -> new Control.Erase(before).equals(Seats.controlOf(it.entry())))
+                      .mapToLong(StoredEntry::index)
+                      .findFirst()
+                      .orElse(0);
+              store.putNote(note, new Encoder().u64(found).toBytes());
+              return found;
+            });
   }
 
   private long rightlyErasedBefore(ConversationState old, FormerRulers former) {

@@ -82,6 +82,13 @@ public final class Branch {
     return branch;
   }
 
+  /** The same history, with one body withheld. */
+  public Branch withBodyErased(long index) {
+    Position old = at(index);
+    Position erased = new Position(old.entry.withBodyErased(), old.link, old.state);
+    return new Branch(conversation, TreePVector.from(positions.with((int) index, erased)));
+  }
+
   /** The same entries, but the state at the head, which must be a checkpoint, is false. */
   public Branch withFalseCheckpoint(UnaryOperator<Access> falsify) {
     return withState(ChainState.fromSnapshot(withFalseState(falsify).state().snapshot()));

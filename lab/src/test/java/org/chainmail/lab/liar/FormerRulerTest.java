@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -67,21 +66,27 @@ class FormerRulerTest extends RestoreStory {
   void sheCannotHaveTheOldPartErased() throws IOException {
     putEveOutOfTheSuccessor(30);
     Branch ordered = eve.post(relay.trunk(ward), new Control.Erase(2));
-    relay.show(
-        Branch.empty(ward)
-            .forcing(
-                LongStream.rangeClosed(0, ordered.head())
-                    .mapToObj(
-                        i -> i == 1 ? ordered.entryAt(i).withBodyErased() : ordered.entryAt(i))
-                    .toList()));
+    assertThatANewDeviceIsNotMisledBy(ordered);
+  }
+
+  @Test
+  void norForADeviceThatJoinsPastHerOrder() throws IOException {
+    putEveOutOfTheSuccessor(30);
+    Branch ordered = eve.post(relay.trunk(ward), new Control.Erase(2));
+    assertThatANewDeviceIsNotMisledBy(eve.padPastTwoCheckpoints(ordered));
+  }
+
+  private void assertThatANewDeviceIsNotMisledBy(Branch ordered) throws IOException {
+    relay.show(ordered.withBodyErased(1));
 
     Device tablet = hospital.device("bob");
     eventually()
         .until(() -> summary(tablet).shown() == ordered.head() || status(tablet).state().accuses());
     say(tablet, "from my new tablet");
 
+    List<Message> shown = Item.messagesIn(get(in(tablet).from(0, 9)));
     if (status(tablet).alarms().isEmpty()) {
-      assertThat(Item.messagesIn(get(in(tablet).from(0, 9))))
+      assertThat(shown)
           .map(Message::legibility)
           .as("what a new device shows with no alarm")
           .doesNotContain(Message.Legibility.ERASED);

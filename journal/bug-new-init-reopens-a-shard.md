@@ -60,4 +60,12 @@ On real processes, a new cluster with 40 messages was given one old backup. It c
 
 **Tests.** `BackupAfterInitTest.anOldDiskBesideANewOneAndAnEmptyOneWaitsForTheOperator` and `soDoTwoOldDisksBesideTheOneThatTheWitnessesKnow`, which failed before the fix.
 
-**Left.** Two old disks still win if no witness knows the new creation. The third's files then stay in `shard-N.other-T`.
+## With two old disks, and no witness that knows better
+
+**Cause.** A majority still decided if the witnesses were empty, or were the trial's too. The only good copy was set aside.
+
+**Fix.** While none serves, any mix of two creations waits for the operator. Neither the majority nor the witnesses are asked any more.
+
+**Cost.** One old disk beside two good ones used to give way by itself though all three had restarted. It now waits too, since to the replicas that is the same case. Removing the old folder closes nothing. Beside a replica that serves, it still gives way at once.
+
+**Tests.** `BackupAfterInitTest.andBesideOneThatNoWitnessKnows` failed before the fix, for either order of terms. The test of one old disk among three restarted ones was changed to expect the wait.

@@ -134,15 +134,35 @@ class BackupAfterInitTest {
     assertWaitsUntilTheOperatorRemoves(old);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andBesideOneThatNoWitnessKnows(boolean diskHasTheLaterTerm) throws IOException {
+    backUpAndBeginAgain(diskHasTheLaterTerm);
+    commit(5, "obs");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
+    cluster.nodes.forEach(TestNode::crash);
+    List<TestNode> old = cluster.nodes.subList(0, 2);
+    for (TestNode node : old) {
+      node.restoreDisk(oldDisk);
+    }
+
+    assertWaitsUntilTheOperatorRemoves(old);
+  }
+
+  /** To the replicas this is the case above, with the two creations exchanged. */
   @Test
-  void oneOldDiskGivesWayToTwoNewOnesThoughAllHaveRestarted() throws IOException {
+  void oneOldDiskBesideTwoNewOnesThatHaveRestartedWaitsTooAndClosesNothing() throws IOException {
     backUpAndBeginAgain(true);
     commit(5, "obs");
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
     cluster.nodes.forEach(TestNode::crash);
     first.restoreDisk(oldDisk);
-
     cluster.nodes.forEach(TestNode::start);
+    await().until(() -> cluster.nodes.getLast().status().getShards(0).getDisputed());
+
+    first.crash();
+    Disk.delete(shardOf(first));
+    first.start();
 
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));

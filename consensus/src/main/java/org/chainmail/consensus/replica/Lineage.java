@@ -1,11 +1,9 @@
 package org.chainmail.consensus.replica;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ProbeReply;
-import org.chainmail.consensus.placement.Groups;
 
 /**
  * Tells a shard's log from that of one which was created again in its place. Each creation counts
@@ -34,27 +32,15 @@ final class Lineage {
   }
 
   /**
-   * Whether starting replicas hold logs of two creations, and nothing says which is to stay. One
-   * that serves does, and so does a majority unless the witnesses know of another. Backups and
+   * Whether starting replicas hold logs of two creations, and none serves. A majority cannot say
+   * which is to stay, since old disks may be one, and the witnesses' may be as old. Backups and
    * closed shards have rules of their own, in {@link Closing}.
    */
-  static boolean isDisputed(List<ProbeReply> all, int voters, Collection<Position> witnessed) {
-    List<Position> ends = all.stream().map(ProbeReply::getLast).toList();
+  static boolean isDisputed(List<ProbeReply> all) {
     List<Position> disks =
         all.stream().filter(reply -> !reply.hasOwed()).map(ProbeReply::getLast).toList();
     return all.stream().noneMatch(reply -> reply.getServing() || reply.getMayHaveLostData())
-        && areMixed(disks)
-        && disks.stream()
-            .filter(disk -> witnessed.stream().noneMatch(word -> differs(word, disk)))
-            .noneMatch(disk -> countAlike(disk, ends) >= Groups.majority(voters));
-  }
-
-  static boolean areMixed(List<Position> ends) {
-    return ends.stream().anyMatch(one -> ends.stream().anyMatch(other -> differs(one, other)));
-  }
-
-  private static long countAlike(Position one, List<Position> ends) {
-    return ends.stream().filter(end -> tells(one) && tells(end) && !differs(one, end)).count();
+        && disks.stream().anyMatch(one -> disks.stream().anyMatch(other -> differs(one, other)));
   }
 
   private static boolean tells(Position end) {

@@ -321,7 +321,12 @@ final class Readmission {
       disputed = false;
       return;
     }
-    if (awaitsChoiceOfLineage(round, own, replies)) {
+    // Terms of two lineages cannot be compared, so no floor may be taken from them meanwhile.
+    disputed =
+        !context.mayHaveRivals()
+            && Lineage.isDisputed(
+                Stream.concat(Stream.of(own), replies.values().stream()).toList());
+    if (disputed) {
       return;
     }
     // Only the witnesses know how much of this log the shard had committed before it closed.
@@ -372,24 +377,6 @@ final class Readmission {
     boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
-  }
-
-  /** Terms of two lineages cannot be compared, so no floor may be taken from them meanwhile. */
-  private boolean awaitsChoiceOfLineage(
-      Round round, ProbeReply own, Map<String, ProbeReply> replies) {
-    if (context.mayHaveRivals()) {
-      disputed = false;
-      return false;
-    }
-    List<ProbeReply> all = Stream.concat(Stream.of(own), replies.values().stream()).toList();
-    awaitsWitnesses =
-        round.committed.isEmpty()
-            && all.stream().noneMatch(ProbeReply::getServing)
-            && Lineage.areMixed(all.stream().map(ProbeReply::getLast).toList());
-    disputed =
-        Lineage.isDisputed(
-            all, round.placement.getVotersCount(), round.committed.orElse(Map.of()).values());
-    return awaitsWitnesses || disputed;
   }
 
   /** A replica of an earlier release may already serve in term 0. */

@@ -50,6 +50,14 @@ The model's list never changes. A restart goes by the list on its own disk until
 
 The tail stays if every replica restarts between its commit and the discovery, since how far receipts went is known only in memory. It also stays on a replica that runs 0.4.0. No real machine was resumed: a pause and a planted word stand in.
 
+Both cases have a test in `ResumedMemoryTest` that is expected to fail. These fixes were reasoned through, and not built:
+
+| Fix | Why not |
+|---|---|
+| Wait for both of two witnesses after every link was lost | A resumed node sees just what one does after a break in the network. So a second witness would make chat stop more often than one. A panel of three has no such gap |
+| Store how far receipts went when a leader is muted, and cut there at a restart | Take disks that were copied during that outage, after which the tail got its receipts and the log went on. Rolled back, they hold the same mark and hear the same later position. The cut would then delete saved messages |
+| Have witnesses keep every position's checksum, to tell those two apart | They keep one record for each node. This needs a new format and a rule for forgetting |
+
 ## A lone witness
 
 Its lateness was measured by the clock, so a leader that was itself paused for a second excused a healthy witness for five. Each waiting shard also added the same wait again, and one prompt answer forgave everything, so a stuttering witness held up chat without end.

@@ -39,3 +39,6 @@ At a revocation each node makes up to three requests to the authority, and keeps
 Nobody trusted then saw when the last entries were made, so they are doubted, and readers are told to have their author confirm them (`UnwitnessedLastEntriesTest`). `TurnoverTest` once met the same in a power cut of every server, which took the witness's unsynced heads and kept the nodes down at the revocation.
 A lying relay can choose to miss the 8 s, and a device that is new to the ward then gives keys to whomever the thief added (`RevocationDatingTest`, expected to fail). That device sees just what it would if an honest founder had added her colleagues and lost her phone
 under 0.3.0. None of them can vouch for their own admission, so refusing keys there would cut her new phone off from the whole ward.
+
+**No rule can clear the honest message.** In one history a phone writes while the witnesses are down, nobody reads it, and the nodes are down at the revocation. In another a lying relay plays dead at the revocation, and the thief then writes the same bytes.
+The authority, the witnesses and the members see the same in both. Believing a node's late word, or keeping the dating open for it, would pass the thief's order too. `RevocationDatingTest.itStandsIfBothWereDown` is expected to fail.

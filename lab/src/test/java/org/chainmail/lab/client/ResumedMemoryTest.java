@@ -49,6 +49,39 @@ class ResumedMemoryTest {
     assertIsNotSaved(give, ward);
   }
 
+  @Test
+  @Hospital.Witnesses(2)
+  @KnownIssue(failsAt = "a send at an index that may have been used")
+  void norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt() throws IOException {
+    Conversation ward = resumedWithoutWitnesses();
+    Server unaware = hospital.cluster().witnesses().getLast();
+    unaware.wipe();
+    unaware.start();
+
+    assertIsNotSaved(ward.send("give dose"), ward);
+  }
+
+  /** It shows only if the send is committed before the leader misses the witnesses. */
+  @Test
+  @Hospital.Witnesses(2)
+  @KnownIssue(failsAt = "a send at an index that may have been used", atTimes = true)
+  void norIfTheyAllRestartBeforeTheyHaveHeard() throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = resumedWithoutWitnesses();
+    int shard = ward.id().shard();
+    Send give = ward.send("give dose");
+    eventually(
+        () -> give.settled().isDone() || cluster.status().getShards(shard).getLeader().isEmpty());
+
+    cluster.nodes().forEach(Server::stop);
+    cluster.witnesses().forEach(Server::start);
+    cluster.nodes().forEach(Server::start);
+
+    eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
+    get(ward.catchUp());
+    assertIsNotSaved(give, ward);
+  }
+
   private Conversation resumedWithoutWitnesses() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");

@@ -65,6 +65,27 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "an honest message")
+  void itStandsIfBothWereDown() {
+    switchOff(doctor, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    writeAndDie(sister, "stop the heparin");
+    site.relay().nodes().forEach(node -> node.machine().kill());
+    site.witnesses().forEach(SimulatedWitness::start);
+    revoke(sister);
+    settle();
+    site.relay().nodes().forEach(SimulatedNode::start);
+    settle();
+
+    restart(doctor);
+
+    assertThat(messagesOn(doctor))
+        .singleElement()
+        .as("an honest message")
+        .matches(it -> !it.disowned());
+  }
+
+  @Test
   void aLossOfPowerDoesNotHaveARevocationDatedAgain() {
     // The witness syncs for this, so that what it knew of the list outlasts the loss.
     change(sister, new Control.Members(List.of(nurse.user()), List.of()));

@@ -98,7 +98,7 @@ the generator ran up to 11 s late, and `bench` called the run spoiled. Its backl
 That run showed a fault that is still open: **`cluster restart` made no pauses** while the cluster was behind, and replaced all three nodes in 22 s. It calls a cluster busy only if its logs grow by 50 commands a second
 during the step. Probably an overloaded shard logs fewer, larger commands, and so looks idle. How much of the 41 s the missing pauses caused is not known. The load should be judged before the first server stops.
 
-A stopping witness still drops its devices all at once.
+A stopping witness dropped its devices all at once in these runs. It now [sends them away bit by bit](losing-a-witness.md#leaving-as-fast-as-the-others-can-take-them).
 
 ## False failovers, and what idle spares cost
 

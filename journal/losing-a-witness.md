@@ -50,7 +50,19 @@ The generator ran 0.6 s late, and lodgements waited up to 250 ms. Changes of mem
 - A crowd gives a silent witness up after 8 to 30 s, drawn by each device, in place of 12 to 24.
 - A device with a removal waiting dials one more witness every 1.2 s, up to five. It used to try two, and then wait for a dial to time out, though a third of them were in the lost site.
 
+## Leaving as fast as the others can take them
+
+Those 8 to 30 s were the same for 201 devices as for 40,000, and a few devices waited 12 to 24 s. A witness can shake about 1,000 hands a second, so that is now the pace.
+
+| Case | Now |
+|---|---|
+| A witness falls silent | Bulletins say how many devices it has. Each dials another after 7 s and its place in the crowd, which adds 23 s at most. It keeps the old connection until one answers, so a witness that was only late loses few |
+| Pledges went into the silence | A device repeats to the next witness those that no later bulletin followed |
+| A witness is stopped | It stops listening, and hangs up on 1,000 devices a second, or enough to end in 20 s. It serves the rest, and the nodes, meanwhile |
+
+In `SilentWitnessTest`, one of the two cases of a head within 15 s and the case of the pledge failed before. `DeviceRoundsTest` has the stop, by a new call. **None of the three was timed under load.**
+
 ## Left
 
-- A device of a witness that falls silent may take half a minute to reach another, so a fork at that moment is flagged later than in 15 s. Its pledges meanwhile are lost.
+- With many thousands of devices on a silent witness, the last still reach another after more than 15 s (`SilentWitnessTest`, expected to fail). 40,000 handshakes keep two other witnesses busy for 20 s. Only a spare connection for every device would avoid that, at twice the sockets.
 - A handshake costs a witness about 2 ms, on one of two threads.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -67,6 +68,11 @@ final class DeviceRounds {
 
   /** The other witnesses can shake so many hands in a moment. */
   private static final int CROWD = 200;
+
+  /** A witness that is stopped sends its devices away so fast, or faster if its time is short. */
+  private static final int DISMISSED_PER_TICK = 1000 / TICKS_PER_SECOND;
+
+  private static final int TICKS_TO_DISMISS = 20 * TICKS_PER_SECOND;
 
   private record Newcomer(int session, long dueAtTick) {}
 
@@ -126,6 +132,30 @@ final class DeviceRounds {
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the event loop.
   void start() {
     loop.scheduleAtFixedRate(this::tick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Sends a crowd to the other witnesses bit by bit, and serves the rest meanwhile. Any thread may
+   * call it.
+   */
+  CompletableFuture<Void> dismiss() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            dismissSome(
+                Math.max(DISMISSED_PER_TICK, Math.ceilDiv(devices(), TICKS_TO_DISMISS)), done));
+    return done;
+  }
+
+  private void dismissSome(int count, CompletableFuture<Void> done) {
+    if (!isCrowded() || routes.ownership().witnesses().size() < 2) {
+      done.complete(null);
+      return;
+    }
+    for (DeviceSession session : byDevice.values().stream().limit(count).toList()) {
+      session.close(Disconnect.Reason.UNAVAILABLE, "this witness is stopping");
+    }
+    var _ = loop.schedule(() -> dismissSome(count, done), TICK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Whether every partition is served. Any thread may ask. */
@@ -247,6 +277,10 @@ final class DeviceRounds {
   void hurry(DeviceSession session) {
     hurried.add(session);
     hurry.request();
+  }
+
+  int devices() {
+    return byDevice.size();
   }
 
   boolean isCrowded() {

@@ -420,6 +420,7 @@ final class DeviceSession implements FrameHandler {
             .setWitnessList(greeted ? 0 : rounds.routes().ownership().fingerprint())
             .addAllAnswers(answers)
             .setCrowded(rounds.isCrowded())
+            .setDevices(rounds.isCrowded() ? rounds.devices() : 0)
             .setBacklog(rounds.grantBacklog(backlog))
             .setBusy(
                 rounds.isBusy()

@@ -38,12 +38,6 @@ final class Standing {
   private static final byte[] FILLED = {'F'};
   private static final int MARK = 'B'; // a witness's certified name -> its last mark
 
-  private static final String NOT_HANDED_OVER =
-      "witness %s has not handed over what it owned. Start it, or if its disk is lost for good, an"
-          + " empty one under its name";
-  private static final String NEEDS_NAMES =
-      ". If it is off the list, the authority must list the others by name";
-
   /** For the witnesses that are up to connect. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -333,8 +327,16 @@ final class Standing {
     if (!ownership.isListed()) {
       return Optional.of(WitnessService.UNLISTED + ", and has nothing left to hand over");
     }
-    String advice = CurrentOwnership.isOnlyAPosition(ownership.ownName()) ? NEEDS_NAMES : "";
-    return handovers.names().stream().findFirst().map(it -> NOT_HANDED_OVER.formatted(it) + advice);
+    return handovers.names().stream().findFirst().map(this::notHandedOverBy);
+  }
+
+  private String notHandedOverBy(String name) {
+    String why =
+        "witness %s has not handed over what it owned. Start it, or if its disk is lost for good, an empty one under its name"
+            .formatted(name);
+    return CurrentOwnership.isOnlyAPosition(ownership.ownName())
+        ? why + ". If it is off the list, the authority must list the others by name"
+        : why;
   }
 
   private Stream<String> awaitedFor(int partition) {

@@ -38,6 +38,7 @@ import org.chainmail.wire.transport.WebSocketServer;
  */
 public final class Witness implements AutoCloseable {
   private static final int HANDSHAKE_THREADS = 2;
+  private static final int LONGEST_LEAVE_SECONDS = 20;
 
   /** Masks keep browsers' scripts from fooling proxies. Between witnesses they only cost time. */
   private static final Route UNMASKED =
@@ -164,9 +165,17 @@ public final class Witness implements AutoCloseable {
     return failure.copy();
   }
 
-  /** Receipts wait for a silent witness, and Java takes a third of a second to exit. */
-  void hangUpOnNodes() {
+  /** Before the process ends. */
+  void takeLeave() {
     server.stopListening();
+    if (!failure.isDone()) {
+      service
+          .dismissDevices()
+          .completeOnTimeout(null, LONGEST_LEAVE_SECONDS, TimeUnit.SECONDS)
+          .join();
+    }
+    // Receipts wait for a silent witness, and Java takes a third of a second to exit.
+
     Transport.shutDown(nodes);
   }
 

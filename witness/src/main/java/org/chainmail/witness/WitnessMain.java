@@ -59,7 +59,7 @@ public final class WitnessMain {
     mirror.bindTo(registry);
     Witness witness =
         new Witness(config, identity, mirror.directory(), mirror::listedWitnesses, registry);
-    Runtime.getRuntime().addShutdownHook(new Thread(witness::hangUpOnNodes, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(witness::takeLeave, "shutdown"));
     if (metricsPort.isPresent()) {
       Monitor.start(
           new InetSocketAddress(config.listen().getAddress(), metricsPort.get()),

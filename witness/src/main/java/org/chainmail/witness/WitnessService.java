@@ -140,6 +140,11 @@ public final class WitnessService implements Gate, AutoCloseable {
                     : Optional.of("it reaches no owner of some conversations"));
   }
 
+  /** See {@link DeviceRounds#dismiss}. */
+  CompletableFuture<Void> dismissDevices() {
+    return rounds.dismiss();
+  }
+
   /** Completes if the store fails. The witness must then be stopped. */
   public CompletableFuture<RuntimeException> failure() {
     return failure;

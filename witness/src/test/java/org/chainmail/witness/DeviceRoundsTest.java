@@ -9,11 +9,13 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Level;
@@ -30,9 +32,8 @@ import org.junit.jupiter.api.Test;
 class DeviceRoundsTest {
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final SigningKey authority = SigningKey.generate(Ed25519.portable());
-  private final Ownership alone =
-      new Ownership(
-          List.of(new ListedWitness("w1", HostAndPort.fromParts("w1", 1), "")), "w1", Level.NEWEST);
+  private final List<EmbeddedChannel> sockets = new ArrayList<>();
+  private Ownership ownership = among("w1");
   private final DeviceRounds rounds =
       new DeviceRounds(
           new WitnessConfig(
@@ -42,10 +43,10 @@ class DeviceRoundsTest {
               List.of(),
               0,
               WitnessConfig.LONGEST_ROUND,
-              1000,
+              2000,
               0),
           new DirectoryState(),
-          () -> alone,
+          () -> ownership,
           clock.eventLoop(),
           (_, open) ->
               CompletableFuture.completedFuture(
@@ -67,6 +68,40 @@ class DeviceRoundsTest {
     assertThat(crowd).noneMatch(it -> it.outboundMessages().isEmpty());
   }
 
+  @Test
+  void oneThatIsStoppedSendsItsCrowdAwayAtAThousandASecond() {
+    ownership = among("w1", "w2");
+    clock.freezeTime();
+    var _ = connect(0, 2000);
+
+    CompletableFuture<Void> gone = rounds.dismiss();
+    passASecond();
+    assertThat(rounds.devices()).isEqualTo(1000);
+    assertThat(gone).isNotDone();
+
+    passASecond();
+    assertThat(gone).isDone();
+  }
+
+  @Test
+  void theOnlyOneHasNowhereToSendThem() {
+    var _ = connect(0, 300);
+
+    CompletableFuture<Void> gone = rounds.dismiss();
+    clock.runPendingTasks();
+
+    assertThat(gone).isDone();
+  }
+
+  private static Ownership among(String... names) {
+    return new Ownership(
+        Stream.of(names)
+            .map(it -> new ListedWitness(it, HostAndPort.fromParts(it, 1), ""))
+            .toList(),
+        "w1",
+        Level.NEWEST);
+  }
+
   private List<EmbeddedChannel> connect(int from, int until) {
     return IntStream.range(from, until).mapToObj(this::connect).toList();
   }
@@ -80,6 +115,7 @@ class DeviceRoundsTest {
         socket, connection -> rounds.admit(connection, Certificate.issue(claims, authority)));
     byte[] first = Post.newBuilder().setSupportedLevel(Level.NEWEST.number()).build().toByteArray();
     socket.writeInbound(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(first)));
+    sockets.add(socket);
     return socket;
   }
 
@@ -87,6 +123,7 @@ class DeviceRoundsTest {
     for (int i = 0; i < 20; i++) {
       clock.advanceTimeBy(50, TimeUnit.MILLISECONDS);
       clock.runPendingTasks();
+      sockets.forEach(EmbeddedChannel::runPendingTasks);
     }
   }
 }

@@ -29,7 +29,12 @@ public final class Pledges {
 
   private static final long SPACING_MILLIS = 250;
 
+  /** A witness that speaks this long after a pledge has passed it on. */
+  private static final long PASSED_ON_MILLIS = 1000;
+
   private record Signed(Head verified, List<Head> newestFirst) {}
+
+  private record Posted(Signed signed, long atMillis) {}
 
   private final Steps steps;
   private final Chains chains;
@@ -37,6 +42,7 @@ public final class Pledges {
   private final Task task;
   private final LinkedHashMap<ConversationId, Signed> recent = new LinkedHashMap<>();
   private final Set<ConversationId> unsent = new LinkedHashSet<>();
+  private final Map<ConversationId, Posted> inDoubt = new LinkedHashMap<>(0);
   private long paidUntilMillis = Long.MIN_VALUE / 2;
   private boolean removing;
 
@@ -59,7 +65,11 @@ public final class Pledges {
           .limit(PostLimits.PLEDGED_HEADS - 2)
           .forEach(heads::add);
     }
-    recent.put(conversation, new Signed(verified, heads));
+    owe(conversation, new Signed(verified, heads));
+  }
+
+  private void owe(ConversationId conversation, Signed signed) {
+    recent.put(conversation, signed);
     unsent.add(conversation);
     if (recent.size() > PostLimits.ITEMS) {
       ConversationId oldest = recent.keySet().iterator().next();
@@ -69,8 +79,14 @@ public final class Pledges {
     task.soon();
   }
 
+  /** The last witness may have been lost before the last pledges reached it. */
   void onConnected() {
+    inDoubt.forEach((id, posted) -> owe(id, recent.getOrDefault(id, posted.signed)));
     task.soon();
+  }
+
+  void onBulletin() {
+    inDoubt.values().removeIf(it -> steps.nowMillis() - it.atMillis > PASSED_ON_MILLIS);
   }
 
   private void send() {
@@ -82,6 +98,8 @@ public final class Pledges {
     if (now < allowedAt) {
       task.at(allowedAt);
     } else if (post.test(draft())) {
+      unsent.forEach(
+          id -> inDoubt.put(id, new Posted(Objects.requireNonNull(recent.get(id)), now)));
       unsent.clear();
       recent.entrySet().removeIf(this::isOvertaken);
       removing = false;

@@ -48,10 +48,13 @@ public final class WitnessRounds
 
   private static final long SILENCE_MILLIS = 12_000;
 
-  /** A crowd gives a silent witness up over this span, since a whole site's may be doing so. */
-  private static final long CROWDS_LEAST_SILENCE_MILLIS = 8000;
+  /** After so long without a bulletin, another witness is dialled beside this one. */
+  private static final long OVERDUE_MILLIS = ROUND_MILLIS + 2000;
 
-  private static final long CROWDS_MOST_SILENCE_MILLIS = 30_000;
+  /** A crowd leaves no faster, since a whole site's may be doing so, and handshakes are dear. */
+  private static final long LEAVERS_PER_SECOND = 1000;
+
+  private static final long LONGEST_LEAVING_MILLIS = 23_000;
 
   /** Over how long a crowd returns that has no turns to go by. */
   private static final long CROWD_MILLIS = 4000;
@@ -84,12 +87,13 @@ public final class WitnessRounds
   private Dossier lastDossier = Dossier.getDefaultInstance();
   private Optional<FollowedRoles> roles = Optional.empty();
   private boolean briefed;
-  private boolean heard;
+  private boolean overdue;
   private boolean hurried;
   private boolean crowded;
   private long nextTurnMillis;
   private long heardAtMillis;
-  private long crowdsSilenceMillis;
+  private long leavingMillis;
+  private double placeInCrowd;
   private long nextPostMillis;
   private int announcedBacklog;
 
@@ -211,7 +215,7 @@ public final class WitnessRounds
 
   /** A witness that has lost its power closes no connection. */
   private void seekAnother() {
-    if (briefed && !inquiries.isEmpty()) {
+    if (briefed && (overdue || !inquiries.isEmpty())) {
       connector.seekAnother();
       connector.dialIfDue();
     }
@@ -317,7 +321,7 @@ public final class WitnessRounds
   /** A device does not know which witnesses were lost with its own. */
   @Override
   public boolean isBlind() {
-    return inquiries.holdUpAChange();
+    return (overdue && !crowded) || inquiries.holdUpAChange();
   }
 
   @Override
@@ -326,7 +330,7 @@ public final class WitnessRounds
       onDisconnected();
     }
     hurried = false;
-    heard = false;
+    heardAtMillis = steps.nowMillis();
     silence.in(SILENCE_MILLIS);
     roles.ifPresent(FollowedRoles::onConnected);
     connector.send(
@@ -343,26 +347,26 @@ public final class WitnessRounds
   @Override
   public void onPartOfFrame() {
     heardAtMillis = steps.nowMillis();
-    heard = true;
   }
 
   private void checkSilence() {
-    long leftMillis = crowded ? crowdsPatienceLeft() : heard ? SILENCE_MILLIS : 0;
-    heard = false;
-    if (leftMillis > 0) {
-      silence.in(leftMillis);
+    long seekAtMillis = heardAtMillis + (briefed ? patienceMillis() : 0);
+    if (steps.nowMillis() < seekAtMillis) {
+      silence.at(seekAtMillis);
+    } else if (steps.nowMillis() < seekAtMillis + SILENCE_MILLIS) {
+      silence.at(seekAtMillis + SILENCE_MILLIS);
+      overdue = briefed;
+      seekAnother();
     } else {
       connector.drop("the witness is silent");
     }
   }
 
-  private long crowdsPatienceLeft() {
-    if (crowdsSilenceMillis == 0) {
-      crowdsSilenceMillis =
-          CROWDS_LEAST_SILENCE_MILLIS
-              + steps.chance().nextLong(CROWDS_MOST_SILENCE_MILLIS - CROWDS_LEAST_SILENCE_MILLIS);
+  private long patienceMillis() {
+    if (leavingMillis > 0 && placeInCrowd == 0) {
+      placeInCrowd = steps.chance().nextDouble();
     }
-    return heardAtMillis + crowdsSilenceMillis - steps.nowMillis();
+    return OVERDUE_MILLIS + (long) (placeInCrowd * leavingMillis);
   }
 
   @Override
@@ -373,6 +377,7 @@ public final class WitnessRounds
   @Override
   public void onDisconnected() {
     silence.cancel();
+    overdue = false;
     hurried = false;
     briefed = false;
     announcedBacklog = 0;
@@ -384,6 +389,7 @@ public final class WitnessRounds
   @Override
   public void onFrame(Bulletin bulletin) {
     doubt.cancel();
+    overdue = false;
     connector.stopSeeking();
     onPartOfFrame();
     guarded(() -> onBulletin(bulletin));
@@ -411,6 +417,10 @@ public final class WitnessRounds
     }
     briefed = true;
     crowded = bulletin.getCrowded();
+    leavingMillis =
+        Math.clamp(1000L * bulletin.getDevices() / LEAVERS_PER_SECOND, 0, LONGEST_LEAVING_MILLIS);
+    silence.in(patienceMillis());
+    pledges.onBulletin();
     nextTurnMillis = steps.nowMillis() + ROUND_MILLIS;
     if (!bulletin.getRevocationHead().isEmpty()) {
       chains.revocations(bulletin);

@@ -15,3 +15,16 @@ From 27 to 29 s it was 5 s late, although its busiest loop used under a third of
 Dials of one server now share a lookup, on a reused thread. On an overloaded machine, 2,000 dials held their caller for 2,324, 3,381 and 3,290 ms before, and for 396, 380 and 350 after.
 
 **The next question** is whether that was the cause, which only the same run can say.
+
+## The second finished
+
+At `98642eb7` all 2,673,683 messages were saved and shown, with no violation. It also had [syncs that give way to sends](what-a-cut-still-costs.md), so the gains are not split. The hosts were busier: the warm-up's p50 was 98 ms, against 70.
+
+| | First | Second | Target |
+|---|---|---|---|
+| Devices that stayed connected: delivery p99 | Never | 463 ms | 500 |
+| Caught up: the median, and the last | 11.6 s, and never | 18.5 and 59.5 s | 60 s |
+| Each second's p99 is under 500 ms again after | Never | 24 s | |
+| The generator ran late by, p99 | 46 s | 2.2 s | |
+
+The median got worse, since most syncs now waited over 10 s at their gateway. This is one run, at a third of the size that the target names.

@@ -37,3 +37,8 @@ The full report was over the size that could be fetched from its machine, so onl
 
 That is an eighth more, and the targets of 45 and 8 cores are missed. At a tenth of the peak's rate, the relay already took 51 to 59 cores. So most of the cost comes with the connections and links, and not with the messages.
 These machines allow a process 20,000 descriptors, which forced five times the gateways that the manual advises.
+
+## Again, plain and then with a cut
+
+**The questions.** What is the p99 of the whole plain peak? And is a cut survived, now that [dials no longer block the loops](everyone-reconnects.md) and syncs give way to sends? Neither fault showed on one machine.
+Setting up is most of a run's cost, so one run answers both: the workload's 90 s, and then a further phase of 60 s at the same rate, with 11 more joins and no race.

@@ -48,3 +48,24 @@ Shares are of the witnesses' profile at a tenth.
 | Receipts are checked only when asked for | 8% | A forged head could push out a true one |
 
 With every page open, witnesses took 1.42 cores in place of 1.11 (one run each, of different builds), half of it for answering questions. On devices the exchange is 9 to 12% of the generator, and no part of that is over a fifth.
+
+## Beside 0.4.0
+
+One profile of each, at a tenth with three witnesses, while allocations were sampled too. They took 1.52 cores and 1.06. The figures are thousands of samples, and the parts overlap.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| All | 21.2 | 30.7 |
+| The serving owner's thread | 8.2 | 9.2 |
+| The second owner's | | 4.7 |
+| Devices' sockets | 7.3 | 10.2 |
+| Checking signatures | 0.3 | 1.7 |
+| Decoding and encoding conversations | 0.8 | 2.1 |
+| The sampling of allocations itself | 1.3 | 2.5 |
+
+Half of the rise is the second owner, which judges each report again so that one bad witness cannot spoil the other. Nothing else that could go was over a fifteenth, and nothing was changed.
+
+## A feed that fell behind
+
+With 18 witnesses on virtual machines, owners dropped their feeds to second owners with "the other witness reads too slowly", six times in the four logs that we read. Each drop costs a new pass over the partitions.
+The likely cause, from reading: an owner reads 2 MiB from each link for each commit. The first has 18 links, and the second gets all of that over one. A feed may now bring 16 MiB (`OwnerThreadTest`). **That has not been run at that size.**

@@ -45,6 +45,9 @@ final class OwnerThread {
   /** Then a link is not read until the disk has caught up, which in turn slows its devices. */
   private static final int LINK_BYTES_PER_BATCH = 2 << 20;
 
+  /** A feed carries what all of the other owner's links have brought, and cannot slow them. */
+  private static final int FEED_BYTES_PER_BATCH = 8 * LINK_BYTES_PER_BATCH;
+
   private final PartitionOwner owner;
   private final EventLoop loop;
   private final Executor disk;
@@ -153,7 +156,8 @@ final class OwnerThread {
       // A mark comes every second, and can wait for a commit that has another cause.
       if (errands.getErrandsList().stream().anyMatch(errand -> !errand.hasMark())) {
         int bytes = bytesInBatch.merge(connection, frame.readableBytes(), Integer::sum);
-        connection.channel().config().setAutoRead(bytes < LINK_BYTES_PER_BATCH);
+        int most = source == null ? LINK_BYTES_PER_BATCH : FEED_BYTES_PER_BATCH;
+        connection.channel().config().setAutoRead(bytes < most);
         pressed |= errands.getErrandsList().stream().anyMatch(Errand::getPressing);
         requestBatch();
       }

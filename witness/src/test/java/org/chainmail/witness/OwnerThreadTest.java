@@ -53,6 +53,7 @@ class OwnerThreadTest {
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final Database database;
   private final ConversationStore store;
+  private Errands header = Errands.newBuilder().setPartitions(1).build();
 
   OwnerThreadTest(@TempDir Path folder) throws IOException {
     database = new RocksDatabase(folder, WitnessTuning.LAYOUT);
@@ -133,6 +134,20 @@ class OwnerThreadTest {
   }
 
   @Test
+  void aFeedMayBringAsMuchAsSeveralLinks() {
+    header = Errands.newBuilder().setFeeder("w2").build();
+    ByteString bulk = ByteString.copyFrom(new byte[3 << 20]);
+    send(report());
+    send(report().setEndorsement(bulk));
+    assertThat(link.config().isAutoRead()).isTrue();
+
+    for (int i = 0; i < 5; i++) {
+      send(report().setEndorsement(bulk));
+    }
+    assertThat(link.config().isAutoRead()).isFalse();
+  }
+
+  @Test
   void aSignatureByAnUnknownDeviceIsDroppedAndStopsNothing() {
     send(report(), errand().setAsk(Protos.bytes(WARD)));
 
@@ -163,7 +178,7 @@ class OwnerThreadTest {
   }
 
   private void sendAtOnce(Errand.Builder... errands) {
-    Errands.Builder frame = Errands.newBuilder().setPartitions(1);
+    Errands.Builder frame = header.toBuilder();
     List.of(errands).forEach(frame::addErrands);
     link.writeInbound(
         new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.build().toByteArray())));

@@ -46,13 +46,9 @@ public final class Library {
     }
   }
 
-  /** A larger conversation would be unpacked for each of many devices. */
-  private static final int MOST_PACKED_MEMBERS = 16;
-
   private final RunPlan run;
   private final Genesis genesis;
   private final Signer node;
-  private final PackedSeeds packedSeeds;
   private final int[] numbers;
   private final SharedChain[] chains;
   private final Map<Integer, Shelf> shelves = new HashMap<>();
@@ -63,7 +59,6 @@ public final class Library {
     this.run = run;
     this.node = node;
     this.genesis = genesis;
-    packedSeeds = new PackedSeeds(node.certificate());
     Population population = run.population();
     numbers =
         IntStream.range(0, population.conversations())
@@ -71,7 +66,7 @@ public final class Library {
             .filter(number -> Arrays.stream(population.members(number)).anyMatch(run::isHere))
             .toArray();
     chains = new SharedChain[numbers.length];
-    Arrays.parallelSetAll(chains, i -> new SharedChain(this, numbers[i]));
+    Arrays.parallelSetAll(chains, i -> new SharedChain(this, numbers[i], genesis.id(numbers[i])));
     ImmutableListMultimap.Builder<Integer, SharedChain> byUser = ImmutableListMultimap.builder();
     for (SharedChain chain : chains) {
       Arrays.stream(population.members(chain.number()))
@@ -90,7 +85,7 @@ public final class Library {
 
   /** Derives every conversation now, since each device compares them all with the witness's. */
   public void prepare() {
-    Arrays.stream(chains).parallel().forEach(SharedChain::prepare);
+    Arrays.stream(chains).parallel().forEach(SharedChain::seed);
   }
 
   /** The store of a device that exists at time 0. */
@@ -158,15 +153,6 @@ public final class Library {
     return Arrays.stream(shelf(user).chains)
         .filter(chain -> run.population().members(chain.number())[0] == user)
         .toList();
-  }
-
-  boolean isWorthPacking(int conversation) {
-    return genesis.entries(conversation) == 1
-        && run.population().members(conversation).length <= MOST_PACKED_MEMBERS;
-  }
-
-  PackedSeeds packedSeeds() {
-    return packedSeeds;
   }
 
   Signer node() {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
@@ -32,11 +31,6 @@ record Seed(View unread, View upToDate, List<Link> links, List<StoredEntry> chan
     Follower follower = new Follower(genesis, readMessages, genesis.changes(conversation) > 0);
     genesis.derive(conversation, follower);
     return follower.seed(node);
-  }
-
-  static View view(ChainState chain, Receipt receipt, Keyring keyring, Origin origin) {
-    RosterLog roster = RosterLog.at(chain, RosterLog.Proof.WHOLE);
-    return new View(chain, receipt, chain.head().index(), keyring, Standing.CLEAN, origin, roster);
   }
 
   private static final class Follower implements Consumer<Genesis.Step> {
@@ -85,8 +79,16 @@ record Seed(View unread, View upToDate, List<Link> links, List<StoredEntry> chan
     }
 
     private View view(Genesis.Step step, Origin origin, Signer node) {
+      long head = step.state().head().index();
       ChainState chain = genesis.compact(step.state());
-      return Seed.view(chain, Receipt.sign(chain.statement(), node), step.keyring(), origin);
+      return new View(
+          chain,
+          Receipt.sign(chain.statement(), node),
+          head,
+          step.keyring(),
+          Standing.CLEAN,
+          origin,
+          RosterLog.at(chain, RosterLog.Proof.WHOLE));
     }
   }
 }

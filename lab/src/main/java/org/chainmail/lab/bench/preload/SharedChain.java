@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one process's devices hold in common of a preloaded conversation: whatever they have found
- * to be equal is kept once. Until it is used, it is little more than an id. Thread-safe.
+ * to be equal is kept once. Until it is needed, this is no more than an id. Thread-safe.
  */
 public final class SharedChain {
   private static final List<Long> FOUNDING_ONLY = List.of(0L);
@@ -28,7 +28,6 @@ public final class SharedChain {
   private final Library library;
   private final int number;
   private final ConversationId id;
-  private final byte @Nullable [] packed;
   private @Nullable Seed seed;
   private @Nullable View newest;
   private List<Long> rosterIndexes = FOUNDING_ONLY;
@@ -36,17 +35,10 @@ public final class SharedChain {
   private List<Link> links = List.of();
   private @Nullable NavigableMap<Long, StoredEntry> controls;
 
-  SharedChain(Library library, int number) {
+  SharedChain(Library library, int number, ConversationId id) {
     this.library = library;
     this.number = number;
-    if (library.isWorthPacking(number)) {
-      Seed whole = derive();
-      id = whole.upToDate().id();
-      packed = PackedSeeds.pack(whole);
-    } else {
-      id = library.genesis().id(number);
-      packed = null;
-    }
+    this.id = id;
   }
 
   public ConversationId id() {
@@ -57,17 +49,9 @@ public final class SharedChain {
     return number;
   }
 
-  Seed seed() {
-    return packed != null ? library.packedSeeds().unpack(number, packed) : keptSeed();
-  }
-
-  private Seed derive() {
-    return Seed.derive(library.genesis(), number, library.readMessages(number), library.node());
-  }
-
-  private synchronized Seed keptSeed() {
+  synchronized Seed seed() {
     if (seed == null) {
-      seed = derive();
+      seed = Seed.derive(library.genesis(), number, library.readMessages(number), library.node());
       links = seed.links();
       firstLink = seed.unread().origin().oldest();
       seed.changes().forEach(this::keepControl);
@@ -118,10 +102,7 @@ public final class SharedChain {
 
   /** False if the entries neither continue nor match what is here, so their device keeps them. */
   synchronized boolean add(List<StoredEntry> consecutive) {
-    if (links.isEmpty()) {
-      links = new ArrayList<>(seed().links());
-    }
-    long next = firstLink + links.size();
+    long next = firstLink() + links.size();
     StoredEntry first = consecutive.getFirst();
     if (first.index() <= firstLink || first.index() > next) {
       return false;
@@ -151,15 +132,14 @@ public final class SharedChain {
   }
 
   synchronized @Nullable Link link(long index) {
-    List<Link> all = links.isEmpty() ? seed().links() : links;
-    long position = index - firstLink;
-    return position >= 0 && position < all.size() ? all.get((int) position) : null;
+    long position = index - firstLink();
+    return position >= 0 && position < links.size() ? links.get((int) position) : null;
   }
 
   /** The entries that set or change the members, and the epochs of the run. */
   synchronized List<StoredEntry> controls(long from, long through) {
     List<StoredEntry> found = new ArrayList<>(0);
-    prepare();
+    var _ = seed();
     if (from == 0) {
       Entry founding = library.genesis().founding(number);
       Link link = Frontier.EMPTY.linkFor(founding.headAfter(Head.NONE).hash());
@@ -172,15 +152,14 @@ public final class SharedChain {
   }
 
   synchronized List<Long> rosterIndexes(long through) {
-    prepare();
+    var _ = seed();
     return rosterIndexes.getLast() <= through
         ? rosterIndexes
         : rosterIndexes.stream().filter(index -> index <= through).toList();
   }
 
-  void prepare() {
-    if (packed == null) {
-      var _ = keptSeed();
-    }
+  private long firstLink() {
+    var _ = seed();
+    return firstLink;
   }
 }

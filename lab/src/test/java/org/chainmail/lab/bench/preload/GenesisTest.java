@@ -23,7 +23,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
-import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.wire.identity.Issuer;
@@ -99,18 +98,6 @@ class GenesisTest {
                             .isTrue();
                       });
             });
-  }
-
-  @Test
-  void packedConversationUnpacksAsItWasDerived() {
-    Signer node = issuer.newIdentity(Role.RELAY, "n1").signer();
-    Library library = new Library(run, genesis, node);
-    int feed = ward - 1;
-    assertThat(library.isWorthPacking(feed)).isTrue();
-
-    assertThat(library.chain(feed).orElseThrow().seed())
-        .usingRecursiveComparison()
-        .isEqualTo(Seed.derive(genesis, feed, 0, node));
   }
 
   @Test

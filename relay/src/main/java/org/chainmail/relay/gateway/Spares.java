@@ -25,6 +25,9 @@ final class Spares {
 
   private static final int SHORTEST_SPREAD_MILLIS = 1000;
 
+  /** A few devices' sends say little of a crowd's. */
+  private static final double MOST_GROWTH = 3;
+
   /** Less than this is not worth a device's search for the nearest zone. */
   private static final long FAR_NANOS = 4_000_000;
 
@@ -156,14 +159,18 @@ final class Spares {
         TakeOver.newBuilder()
             .setSyncWithinMs(SyncSpread.millis(spares.size(), node, ailing, cluster.members()));
     RelayFrame frame = RelayFrame.newBuilder().setTakeOver(order).build();
+    double growth = Math.min(MOST_GROWTH, 1 + (double) spares.size() / sessions.count());
     // In one task of their loop, so that no push reaches a device ahead of the word.
     Multimaps.asMap(Multimaps.index(spares, Session::loop))
-        .forEach((loop, its) -> loop.execute(() -> takeOver(its, node, frame)));
+        .forEach((loop, its) -> loop.execute(() -> takeOver(its, node, frame, growth)));
   }
 
-  private void takeOver(List<Session> spares, String from, RelayFrame order) {
+  private void takeOver(List<Session> spares, String from, RelayFrame order, double growth) {
     List<Session> taken = sessions.takeOver(spares, from);
     taken.forEach(session -> session.send(order));
     takenOver.increment(taken.size());
+    if (!taken.isEmpty()) {
+      taken.getFirst().loop().turnstiles().onTakeOver(growth);
+    }
   }
 }

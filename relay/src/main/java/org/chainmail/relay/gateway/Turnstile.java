@@ -5,8 +5,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.chainmail.relay.peer.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,11 +97,11 @@ final class Turnstile<S> {
   private int slicesLeft;
   private int leftInSlice;
 
-  Turnstile(Traffic traffic, Budget budget, Prober prober, LongSupplier nanoClock) {
+  Turnstile(BooleanSupplier mustGiveWay, Budget budget, Prober prober, LongSupplier nanoClock) {
     this.budget = budget;
     this.prober = prober;
     this.clock = nanoClock;
-    window = new Window(traffic, nanoClock.getAsLong());
+    window = new Window(mustGiveWay, nanoClock.getAsLong());
   }
 
   /** Passes the request now or later. Gives false if there is no room for it to wait. */
@@ -170,6 +170,16 @@ final class Turnstile<S> {
       takeOldestKept();
     }
     window.onEcho(probe, clock.getAsLong());
+    passWaiting();
+  }
+
+  boolean hasWaiting() {
+    return !turns.isEmpty();
+  }
+
+  /** The gateway serves so many times as many devices as it did. */
+  void onTakeOver(double growth) {
+    window.onTakeOver(growth);
     passWaiting();
   }
 

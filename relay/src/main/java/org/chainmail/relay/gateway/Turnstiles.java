@@ -66,10 +66,18 @@ final class Turnstiles {
     return byWay.computeIfAbsent(new Way(shard, traffic), this::open);
   }
 
+  private boolean mustGiveWay(Way way) {
+    Turnstile<Session> sends = byWay.get(new Way(way.shard, Traffic.APPENDS));
+    return way.traffic == Traffic.SYNCS && sends != null && sends.hasWaiting();
+  }
+
   private Turnstile<Session> open(Way way) {
     Turnstile<Session> turnstile =
         new Turnstile<>(
-            way.traffic, budget, (number, after) -> probe(way, number, after), clock::nanoTime);
+            () -> mustGiveWay(way),
+            budget,
+            (number, after) -> probe(way, number, after),
+            clock::nanoTime);
     if (way.traffic == Traffic.APPENDS) {
       appends.add(turnstile);
     }
@@ -141,6 +149,10 @@ final class Turnstiles {
             turnstile.onNewLeader(slices);
           }
         });
+  }
+
+  void onTakeOver(double growth) {
+    appends.forEach(turnstile -> turnstile.onTakeOver(growth));
   }
 
   void passNextSlice(int shard) {

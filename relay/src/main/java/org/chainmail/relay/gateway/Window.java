@@ -3,7 +3,7 @@ package org.chainmail.relay.gateway;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
-import org.chainmail.relay.peer.Traffic;
+import java.util.function.BooleanSupplier;
 import org.chainmail.wire.relay.DeviceFrame;
 
 /**
@@ -24,11 +24,10 @@ final class Window {
   /** Added in each round trip, which brings competing windows to the same size. */
   private static final int STEP = 4;
 
+  private static final double GIVING_WAY = 0.5;
+
   /** How much longer than the quickest a probe may take. */
   private static final long QUEUEING_NANOS = 80_000_000;
-
-  /** Syncs give way sooner, so a queue that they share never grows to where sends would. */
-  private static final long SYNCS_QUEUEING_NANOS = 20_000_000;
 
   private static final long QUICKEST_KEPT_NANOS = 10_000_000_000L;
 
@@ -50,7 +49,7 @@ final class Window {
   private record Probe(long through, long sentNanos) {}
 
   private final Deque<Probe> probes = new ArrayDeque<>();
-  private final boolean givesWay;
+  private final BooleanSupplier mustGiveWay;
   private int size = USUAL;
   private boolean filled;
 
@@ -73,8 +72,8 @@ final class Window {
   private long sentAtTick;
   private long tickedAtNanos;
 
-  Window(Traffic traffic, long nowNanos) {
-    givesWay = traffic == Traffic.SYNCS;
+  Window(BooleanSupplier mustGiveWay, long nowNanos) {
+    this.mustGiveWay = mustGiveWay;
     quickestSinceNanos = nowNanos;
     tickedAtNanos = nowNanos;
     openUntilNanos = nowNanos;
@@ -146,6 +145,13 @@ final class Window {
     openUntilNanos = nowNanos + CATCHING_UP_NANOS;
   }
 
+  /** Devices that were taken over are no surge: the shard carried their work before. */
+  void onTakeOver(double growth) {
+    calmWorkPerNano *= growth;
+    calm = false;
+    size = Math.clamp(Math.round(size * growth), size, MOST);
+  }
+
   /** What was sent will never be answered. */
   private void forget() {
     probes.clear();
@@ -160,9 +166,7 @@ final class Window {
       quickestNanos = LONGEST_PATH_NANOS;
     }
     quickestNanos = Math.min(quickestNanos, tookNanos);
-    long targetNanos =
-        Math.min(quickestNanos, quickestBeforeNanos)
-            + (givesWay ? SYNCS_QUEUEING_NANOS : QUEUEING_NANOS);
+    long targetNanos = Math.min(quickestNanos, quickestBeforeNanos) + QUEUEING_NANOS;
     calm &= tookNanos <= targetNanos;
     if (done <= resizeAfter) {
       return; // It left before the last change, and says nothing of that.
@@ -170,9 +174,13 @@ final class Window {
     if (nowNanos - openUntilNanos < 0) {
       return;
     }
-    double factor = Math.clamp((double) targetNanos / Math.max(tookNanos, 1), 0.5, 1.5);
+    // Not by delay: a crowd's first probes already meet its queue, and take that for the path.
+    double factor =
+        mustGiveWay.getAsBoolean()
+            ? GIVING_WAY
+            : Math.clamp((double) targetNanos / Math.max(tookNanos, 1), 0.5, 1.5);
     int most = filled ? MOST : Math.max(USUAL, size - size / 8);
-    size = Math.clamp((long) (size * factor) + (givesWay ? 1 : STEP), LEAST, most);
+    size = Math.clamp((long) (size * factor) + STEP, LEAST, most);
     long pathNanos = Math.clamp(tookNanos, QUEUEING_NANOS, LONGEST_PATH_NANOS);
     size = Math.clamp((long) (calmWorkPerNano * pathNanos * SLACK), size, MOST);
     resizeAfter = sent;

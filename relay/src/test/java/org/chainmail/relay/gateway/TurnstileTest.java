@@ -6,8 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.chainmail.relay.peer.Traffic;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
@@ -81,28 +82,52 @@ class TurnstileTest {
 
   @Test
   void sendsThatDoubleAtATakeoverDoNotWaitForItsSyncs() {
-    int loops = 30;
-    IntStream.range(0, loops).forEach(_ -> newGateway());
-    offerEachMilli(2, 3000);
-    for (int loop = 0; loop < loops; loop++) {
-      Turnstile<String> syncs = newGateway(Traffic.SYNCS);
-      IntStream.range(0, Window.USUAL / 4).forEach(i -> enter(syncs, "early " + i, "sync"));
-      run(20);
-    }
-    for (Turnstile<String> syncs : gateways.subList(loops, 2 * loops)) {
+    List<Turnstile<String>> sends = calmAndThenSyncs(_ -> false);
+    sends.forEach(turnstile -> turnstile.onTakeOver(2));
+
+    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 500);
+  }
+
+  @Test
+  void syncsGiveWayToSendsThatWait() {
+    List<Turnstile<String>> sends = calmAndThenSyncs(Turnstile::hasWaiting);
+
+    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 500);
+    assertThat(served).as("the shard is kept busy").hasSizeGreaterThan(4900 * servedEachMilli);
+  }
+
+  @Test
+  void syncsFillAPathThatHasGrownSlowerWhileNoSendWaits() {
+    Turnstile<String> syncs = newGateway(newGateway()::hasWaiting);
+    IntStream.range(0, 60_000).forEach(i -> enter(syncs, "device " + i, "sync"));
+    run(100);
+    pathMillis += 50;
+    run(3000);
+    served.clear();
+    run(1000);
+
+    assertThat(served).hasSize(1000 * servedEachMilli);
+  }
+
+  /** Gives the turnstiles of the sends. */
+  private List<Turnstile<String>> calmAndThenSyncs(Predicate<Turnstile<String>> giveWayTo) {
+    List<Turnstile<String>> sends = IntStream.range(0, 20).mapToObj(_ -> newGateway()).toList();
+    offerEachMilli(4, 3000);
+    for (Turnstile<String> beside : sends) {
+      Turnstile<String> syncs = newGateway(() -> giveWayTo.test(beside));
       IntStream.range(0, 3000).forEach(i -> enter(syncs, "moved " + i, "sync"));
     }
-
     served.clear();
-    for (int send = 0; send < 4 * 5000; send++) {
-      enter(gateways.get(send % loops), "device " + send, send);
-      run(send % 4 == 3 ? 1 : 0);
-    }
+    return sends;
+  }
 
-    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
-    assertThat(served.stream().filter(Integer.class::isInstance).count())
-        .as("all but the last 80 ms of sends")
-        .isGreaterThan(4 * (5000 - 80));
+  private long sendsLeftAfterFiveSeconds(int eachMilli, List<Turnstile<String>> sends) {
+    int all = 5000 * eachMilli;
+    for (int send = 1; send <= all; send++) {
+      enter(sends.get(send % sends.size()), "device " + send, send);
+      run(send % eachMilli == 0 ? 1 : 0);
+    }
+    return all - served.stream().filter(Integer.class::isInstance).count();
   }
 
   @Test
@@ -264,14 +289,14 @@ class TurnstileTest {
   }
 
   private Turnstile<String> newGateway() {
-    return newGateway(Traffic.APPENDS);
+    return newGateway(() -> false);
   }
 
-  private Turnstile<String> newGateway(Traffic traffic) {
+  private Turnstile<String> newGateway(BooleanSupplier mustGiveWay) {
     int index = gateways.size();
     gateways.add(
         new Turnstile<>(
-            traffic,
+            mustGiveWay,
             new Turnstile.Budget(64 << 20),
             (probe, _) ->
                 shard.add(new Job(0, () -> echo(() -> gateways.get(index).onEcho(probe)))),

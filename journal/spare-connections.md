@@ -87,4 +87,4 @@ A device that is refused now waits eight times longer each time, up to ten minut
 
 - A gateway that only its devices cannot reach is still noticed by each of them alone.
 - A gateway with under 30 requests a second makes no promise, so its silence shows after 0.8 s.
-- If a leader and a gateway fail together, the few pushes that were inside that gateway wait for the sync.
+- If a leader and a gateway fail together, pushes that had been inside that gateway for over 50 ms wait for the sync.

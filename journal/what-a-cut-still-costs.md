@@ -1,7 +1,7 @@
 # What a cut still costs
 
 [A third of the health system](a-third-with-a-cut.md) left three waits unexplained: deliveries of 3.6 s, requests that stood for seconds at gateways, and changes of members of 27 s.
-This is what its logs and the code show. **None of the remedies below is in the product.**
+This is what its logs and the code show.
 
 ## A small run of the later code
 
@@ -28,9 +28,9 @@ Devices that had really been away waited in the same queue. At full size each le
 **Deliveries of 3 to 5 s when a leader that serves devices fails.** Only the leader that sent a push repeats it after a takeover, and the next leader replays only what the *new* gateway had not seen.
 So a push that dies with both its gateway and its leader waits for the device's sync. The spread of those syncs fits [the waits that we saw](faults-to-the-millisecond.md).
 
-## Tried, and left out
+## Remedies
 
-These passed their own tests, but came too late for the release to be timed or to go through the whole simulation.
+These went in with [later changes](sends-behind-a-takeover.md). None was timed by itself.
 
 | Remedy | Its price |
 |---|---|

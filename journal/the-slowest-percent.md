@@ -75,7 +75,7 @@ One run each at a tenth, with 30 s of peak and a profiler, on a shared machine. 
 It is no cheaper. Reading sockets is 19% of it, the first pass through a core 13, collecting 11, the witness about 12, the outbox 9, and compiling and full devices 6 each.
 Fewer copies of each push, an encoder without a `ByteBuffer`, and long turns for changes of keys were not timed by themselves.
 
-Small conversations without history are now packed into one array each until they are used. At a quarter, the heap at time 0 fell from 149 KB a device to 104.
+Small conversations without history were packed into one array each until they were used. At a quarter, the heap at time 0 fell from 149 KB a device to 104. That was [undone](why-a-quarter-got-slower.md).
 
 Set-up at a quarter still takes about two minutes. Connecting went from 51 to 60 s to 42 to 62, once devices dialled their spares at once. Waiting for spares stays, since a device that has been online for minutes has one.
 Loading takes 51 to 67 s. It is bound by the shard's applying thread, over a third of which puts records into a skip list.
@@ -95,8 +95,7 @@ The quarter, in turn on an idle 32-core machine, with no violation. Each version
 | Witness cores | 1.6, 1.6, 1.4 | 2.3, 2.3, 2.3 |
 | Generator cores | 12.1, 12.8, 11.9 | 14.9, 15.6, 15.5 |
 
-`c69b0349` had [a p50 of 35 and races under 470](after-the-new-message-path.md), on another machine. So changes that gained at a tenth seem to lose on a full machine. We have not found which.
-Time these first, each by itself: the smaller share for a loop's long turns (`e568bcf2`), forwarding at once (`ShardRoute.mayLeaveAlone`), holding pushes when the processor is short (`7c0b20fc`), and the longer waits in races (`bc546ac8`, `9c8cbd10`).
+`c69b0349` had [a p50 of 35 and races under 470](after-the-new-message-path.md), on another machine. [A later entry](why-a-quarter-got-slower.md) looks for the cause.
 
 ## Taken back
 
@@ -108,5 +107,5 @@ A review found that these made the generator kinder than that of 0.4.0, so `6a1d
 | `46eab1a4`, `e568bcf2` | Messages passed changes of keys, and long turns got less of a loop |
 | `bb3933d8`, `d9a3341e` | Workers collected in turn, on one thread. Only a benchmark's servers had fewer collecting threads |
 
-The revert was not timed by itself, and the cause of the slower quarter is still not known. A quarter still differs from 0.4.0's in its layout.
+[The figures after the revert](why-a-quarter-got-slower.md) are still worse than 0.4.0's. A quarter still differs from 0.4.0's in its layout.
 Spare connections make it five nodes and seven workers, against four and five. A worker's share of the cores is rounded up to whole loops, not down, and its heap has more room for garbage (`d6894891`).

@@ -81,7 +81,7 @@ export class Composer {
   }
 
   /** @param {Latest} latest */
-  correct({ standing, text, urgent, file }) {
+  correct({ standing, text, urgent, file, patient }) {
     const begun = [this.draft, ...this.setAside].find((draft) => {
       const { cites } = draft.writing;
       const isSame = cites?.conversation === standing.conversation && cites.index === standing.index;
@@ -89,7 +89,7 @@ export class Composer {
     });
     const draft = begun ?? new Draft(this.ward);
     /** @type {Partial<Writing>} */
-    const start = { text, urgent, original: { text, urgent, file } };
+    const start = { text, urgent, original: { text, urgent, file, patient } };
     if (!begun) draft.change({ ...start, cites: { ...standing, kind: "correction" } });
     this.turnTo(draft);
   }

@@ -25,7 +25,7 @@ const SLOW_MS = 200;
  * @property {Cited} [cites]
  * @property {Person[]} [mentions] Those chosen from the list, some of whom may have been deleted again.
  * @property {Patient} [patient]
- * @property {{ text: string, urgent: boolean, file?: FileLabel }} [original] What a correction began as.
+ * @property {{ text: string, urgent: boolean, file?: FileLabel, patient?: Patient }} [original] What a correction began as.
  * @property {boolean} [dropsFile] Whether a correction withdraws the original's file.
  * @property {boolean} [sent] Whether Send has been pressed.
  * @property {string} [problem] Why the device did not take it.

@@ -284,8 +284,8 @@ export class OpenConversation {
       draftsIn(this.composer.ward).some(({ delivery, writing }) => delivery && writing.cites?.kind === "correction");
     if (!row || isWriting) return undefined;
     if (row.current) return this.#latestOnScreen(row.current.conversation, row.current.index);
-    const { text, urgent, file } = row;
-    return { standing: excerptOf(part, row), text, urgent, file, settled: false };
+    const { text, urgent, file, patient } = row;
+    return { standing: excerptOf(part, row), text, urgent, file, patient, settled: false };
   }
 
   async #loadEarlier() {

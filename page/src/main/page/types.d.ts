@@ -67,6 +67,7 @@ interface Latest {
   text: string;
   urgent: boolean;
   file?: FileLabel;
+  patient?: Patient;
   /** Whether no other version can be on its way. */
   settled: boolean;
 }
@@ -191,6 +192,7 @@ interface Leg {
   /** Absent until it is saved. */
   conversation?: string;
   index: number;
+  text: string;
   called: Person[];
   coming: Person[];
   /** Why the role was not called. */
@@ -219,6 +221,7 @@ interface Outgoing {
   reason?: string;
   text: string;
   urgent: boolean;
+  patient?: Patient;
   acknowledges?: number;
   file?: FileLabel;
   /** Whether the device has yet to be given all of its file. */

@@ -106,11 +106,11 @@ function whoIsComing(id) {
     title: "Who is coming",
     view: () =>
       call &&
-      html`<p><b><bdi>${call.text}</bdi></b> · ${moment(call.at)}</p>
+      html`<p>${call.text ? html`<b><bdi>${call.text}</bdi></b> · ` : nothing}${moment(call.at)}</p>
         ${state.online ? nothing : html`<p class="problem" role="alert">There is no connection, so this may be out of date. Phone them.</p>`}
         <p role="status">${call.legs.filter(({ coming }) => coming.length > 0).length} of ${call.legs.length} coming</p>
         <ul class="findings">
-          ${call.legs.map(leg)}
+          ${call.legs.map((each) => leg(each, call?.text))}
         </ul>`,
   };
   const look = async () => {
@@ -122,15 +122,15 @@ function whoIsComing(id) {
   void look();
 }
 
-/** @param {Leg} leg */
-function leg({ role, conversation, index, called, coming, failure }) {
+/** @param {Leg} leg @param {string} [heading] the words that all roles have, unless only some were corrected */
+function leg({ role, conversation, index, text, called, coming, failure }, heading) {
   const open = () => {
     closeDialog();
     if (conversation) go(conversation);
   };
   const [first] = called;
   const standing = failure
-    ? html`<small class="reach not-woken">Not called: ${failure}. Phone them.</small>`
+    ? html`<small class="reach not-woken">Not called: ${failure}.${conversation ? "" : " Phone them."}</small>`
     : !conversation
       ? html`<small>Sending…</small>`
       : coming.length > 0
@@ -139,7 +139,7 @@ function leg({ role, conversation, index, called, coming, failure }) {
             Calling ${names(called)} ${first && called.length === 1 ? stageTag(reachOf(conversation, index), first) : nothing}
           </small>`;
   return html`<li>
-    <span><b><bdi>${role}</bdi></b>${standing}</span>
+    <span><b><bdi>${role}</bdi></b>${text && text !== heading ? html`<small><bdi>${text}</bdi></small>` : nothing}${standing}</span>
     ${conversation ? html`<span class="buttons"><button class="button small" aria-label="Open ${role}" @click=${open}>Open</button></span>` : nothing}
   </li>`;
 }

@@ -133,7 +133,7 @@ export function composer(open) {
 /** @param {OpenConversation} open */
 function patientLine({ summary, composer: { draft } }) {
   const own = draft.writing.patient;
-  const patient = own ?? summary.patient;
+  const patient = own ?? draft.writing.original?.patient ?? summary.patient;
   if (!patient) return nothing;
   return html`<div class="extra">
     ${patientTag(patient)}${own ? iconButton("close", "Remove the patient", () => draft.change({ patient: undefined })) : nothing}

@@ -2,6 +2,7 @@
 // below it wherever it is scrolled to.
 
 /** @import { OpenConversation } from "../open-conversation.js" */
+import { patientTag } from "../dialogs/patient.js";
 import { Draft, draftsIn, inheritedFile, pickAll } from "../draft.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing, repeat } from "../lit.js";
@@ -41,13 +42,14 @@ export function outbox(open) {
 const choice = (label, action) =>
   html`<button class="link" @click=${() => attempt(async () => action())}>${label}</button>`;
 
-/** @param {string} look @param {{ text: string, urgent?: boolean, file?: FileLabel, acknowledges?: number, cites?: string }} send @param {unknown} status */
-const unsaved = (look, { text, urgent, file, acknowledges, cites }, status) => html`
+/** @param {string} look @param {{ text: string, urgent?: boolean, patient?: Patient, file?: FileLabel, acknowledges?: number, cites?: string }} send @param {unknown} status */
+const unsaved = (look, { text, urgent, patient, file, acknowledges, cites }, status) => html`
   <article class="message mine unsaved ${look}">
     <div class="column">
       <div class="bubble">
         ${urgent ? urgentLabel() : nothing}
         ${cites === "correction" ? html`<p class="label correction">Correction</p>` : nothing}
+        ${patient ? patientTag(patient) : nothing}
         ${file ? html`<p class="file">${icon("file")}${fileLabel(file)}</p>` : nothing}
         ${words(acknowledges === undefined ? text : `Acknowledgement of #${acknowledges}`)}
         <footer>${status}</footer>
@@ -147,10 +149,10 @@ function refused(open, send) {
 }
 
 /** The words need not wait for a file that was not saved. @param {OpenConversation} open @param {Outgoing} send */
-function withoutFile(open, { id, text, urgent, cites }) {
+function withoutFile(open, { id, text, urgent, patient, cites }) {
   const edit = async () => {
     const draft = new Draft(open.id);
-    draft.change({ text, urgent });
+    draft.change({ text, urgent, patient });
     open.composer.turnTo(draft);
     focusComposer();
     await draft.saveNow();

@@ -44,7 +44,9 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
     }
     Message earlier = Messages.at(action, List.of(named), index);
     List<Conversation> parts =
-        action.shared == null ? Successors.onFrom(device, named) : fetchedOnward();
+        action.shared == null
+            ? Successors.onFrom(device, named)
+            : Successors.fetchedOnFrom(action, device, named);
     for (Conversation part : parts.subList(1, parts.size())) {
       Message later =
           Messages.in(action, part, index)
@@ -56,18 +58,6 @@ record LaterNumbers(DeviceAction action, Device device, String name, Conversatio
                 .formatted(index, Messages.origin(earlier), Messages.origin(later)));
       }
     }
-  }
-
-  /** A shared PC starts with nothing, so it learns of each part from the one before. */
-  private List<Conversation> fetchedOnward() throws InterruptedException, ExecutionException {
-    List<Conversation> parts = List.of(named);
-    Conversation fetched = null;
-    while (!parts.getLast().equals(fetched)) {
-      fetched = parts.getLast();
-      action.await(fetched.catchUp());
-      parts = Successors.onFrom(device, named);
-    }
-    return parts;
   }
 
   /** Two versions of one message are no choice. */

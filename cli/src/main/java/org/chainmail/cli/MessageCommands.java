@@ -67,7 +67,7 @@ final class MessageCommands {
       Conversation conversation = find(device, name);
       Message message =
           messageIn(device, conversation, it -> it.content().flatMap(Content::file).isPresent());
-      Messages.saveFile(device, message, file);
+      Messages.saveFile(this, device, message, file);
       Messages.cautionsAbout(this, device, message).forEach(this::tell);
       print("Wrote " + file + ".", new JsonObject().put("file", file));
       return conclude(conversation, Exit.DONE);

@@ -65,9 +65,6 @@ final class Messages {
 
   /** As readers are shown it. */
   static Message completed(Device device, Message message) {
-    if (message.content().flatMap(Content::version).isEmpty()) {
-      return message;
-    }
     Conversation part = device.conversation(message.conversation());
     return new Reading(device, part)
         .annotationsSince(message.index(), part.summary().join())
@@ -128,14 +125,19 @@ final class Messages {
   }
 
   /** The path is the caller's: a sender's name for a file is never used as one. */
-  static void saveFile(Device device, Message message, Path path)
-      throws IOException, InterruptedException {
+  static void saveFile(DeviceAction action, Device device, Message message, Path path)
+      throws IOException, InterruptedException, ExecutionException {
+    Conversation conversation = device.conversation(message.conversation());
+    // A withdrawal may lie anywhere after it, and the file needs the relay in any case.
+    var _ = Successors.fetchedOnFrom(action, device, conversation);
+    Optional<Content> shown = completed(device, message).content();
+    if (shown.filter(Content::isWithdrawn).isPresent()) {
+      throw new CommandFailure("#" + message.index() + " was withdrawn, so nothing was written.");
+    }
     Attachment file =
-        completed(device, message)
-            .content()
+        shown
             .flatMap(Content::file)
             .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));
-    Conversation conversation = device.conversation(message.conversation());
     try {
       byte[] bytes = file.download(conversation).get();
       var _ =

@@ -204,7 +204,8 @@ final class PipeCommand extends DeviceAction {
                   .put("ref", request.ref()));
       case "save" -> {
         Message message = messageIn(addresses.existing(request), request);
-        Messages.saveFile(device, message, TypedPaths.parse(required(request.file(), "file")));
+        Messages.saveFile(
+            this, device, message, TypedPaths.parse(required(request.file(), "file")));
         JsonObject saved = new JsonObject().put("file", request.file());
         List<String> cautions = Messages.cautionsAbout(this, device, message);
         if (!cautions.isEmpty()) {

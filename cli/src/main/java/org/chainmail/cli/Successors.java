@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -105,5 +106,20 @@ final class Successors {
     return next.oldest() == 0
         && device.conversation(next.id()).entries(0, 1).join().stream()
             .anyMatch(founding -> old.isAdmin(founding.entry().sender().subject()));
+  }
+
+  /**
+   * As {@link #onFrom}, with each part caught up, since that is how a device learns of the next.
+   */
+  static List<Conversation> fetchedOnFrom(DeviceAction action, Device device, Conversation named)
+      throws InterruptedException, ExecutionException {
+    List<Conversation> parts = List.of(named);
+    Conversation fetched = null;
+    while (!parts.getLast().equals(fetched)) {
+      fetched = parts.getLast();
+      action.await(fetched.catchUp());
+      parts = onFrom(device, named);
+    }
+    return parts;
   }
 }

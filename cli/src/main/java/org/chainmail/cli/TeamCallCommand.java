@@ -116,7 +116,7 @@ final class TeamCallCommand extends DeviceAction {
   }
 
   private static String describe(TeamCall.Leg leg) {
-    if (leg.call().isEmpty()) {
+    if (leg.call().isEmpty() || leg.failure().isPresent()) {
       return leg.failure().map(why -> "NOT CALLED: " + why).orElse("not sent yet");
     }
     return leg.coming().isEmpty()

@@ -83,6 +83,24 @@ class PagerIT {
   }
 
   @Test
+  void aWithdrawnFileIsNotSavedEvenByADeviceThatHasYetToHear() throws IOException {
+    String chat = ward.create("nurse", "Bed 6", "doctor,locum");
+    Files.writeString(folder.resolve("chart.txt"), "another patient's");
+    ward.as("nurse", "send", chat, "chart", "--file=chart.txt").succeeds();
+    ward.as("locum", "read", chat).succeeds();
+    ward.as("doctor", "read", chat).succeeds();
+
+    ward.as("nurse", "withdraw", chat, "1").succeeds();
+
+    assertThat(ward.as("locum", "save", chat, "1", "copy.txt").exitsWith(Exit.ERROR).err())
+        .contains("#1 was withdrawn");
+    assertThat(
+            piped("{'op':'save','conversation':'%s','index':1,'file':'copy.txt'}".formatted(chat)))
+        .contains("#1 was withdrawn");
+    assertThat(folder.resolve("copy.txt")).doesNotExist();
+  }
+
+  @Test
   void aSenderIsToldWhoCovers() {
     String chat = ward.create("doctor", "", "locum");
     assertThat(ward.as("locum", "duty", "--off-until=2001-01-01 08:00").exitsWith(Exit.ERROR).err())

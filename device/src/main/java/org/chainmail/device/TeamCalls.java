@@ -148,13 +148,13 @@ public final class TeamCalls {
 
   private TeamCall standing(Kept call) {
     List<TeamCall.Leg> legs = call.callees.stream().map(it -> leg(call, it)).toList();
-    String text =
+    List<String> texts =
         legs.stream()
             .flatMap(leg -> leg.call().flatMap(Message::content).stream())
             .map(Excerpt::wordsOf)
-            .findFirst()
-            .orElse("");
-    return new TeamCall(call.id, text, call.atMillis, legs);
+            .distinct()
+            .toList();
+    return new TeamCall(call.id, texts.size() == 1 ? texts.getFirst() : "", call.atMillis, legs);
   }
 
   private TeamCall.Leg leg(Kept call, Callee callee) {
@@ -186,7 +186,7 @@ public final class TeamCalls {
         Optional.of(standing),
         answers.outstanding(),
         answers.given().stream().map(Message::author).toList(),
-        Optional.empty());
+        Optional.of("nobody but you is on call for it").filter(_ -> answers.expected() == 0));
   }
 
   private Optional<String> failureOf(Kept call, Callee callee, Optional<Outcome> outcome) {

@@ -55,6 +55,7 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
                   Legible.text(words),
                   next.urgent(),
                   fileToCome(part, latest, next),
+                  Excerpts.patientOf(next),
                   latest.isSettled() && session.isOnline()));
         });
   }

@@ -33,8 +33,7 @@ record Excerpts(Annotations annotations, People people) {
   /** With a position in its {@linkplain Excerpt#wordsOf words} in sight. */
   Shown.Excerpt around(Message written, int position) {
     Message message = annotations.completed(written);
-    String words = message.content().map(Excerpt::wordsOf).orElseGet(() -> Excerpt.of(message));
-    return of(message, Excerpt.around(words, position), OptionalInt.of(position));
+    return of(message, Excerpt.around(message, position), OptionalInt.of(position));
   }
 
   /** What a correction withdrew, for the box above its own words. */
@@ -68,7 +67,12 @@ record Excerpts(Annotations annotations, People people) {
 
   private static Optional<Contrast> contrast(Message earlier, Message later, OptionalInt wanted) {
     return Contrast.of(
-        Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier), wanted);
+            Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier), wanted)
+        .map(
+            it ->
+                new Contrast(
+                    Excerpt.withPatient(earlier, it.withdrawn()),
+                    Excerpt.withPatient(later, it.standing())));
   }
 
   private Shown.Excerpt shown(Message message, String text, Shown.@Nullable Excerpt current) {
@@ -90,6 +94,10 @@ record Excerpts(Annotations annotations, People people) {
         .file()
         .map(file -> new Shown.FileLabel(Legible.line(file.name()), file.size(), file.type()))
         .orElse(null);
+  }
+
+  static Shown.@Nullable Patient patientOf(Content content) {
+    return content.patient().map(Excerpts::view).orElse(null);
   }
 
   static Shown.Patient view(Patient patient) {

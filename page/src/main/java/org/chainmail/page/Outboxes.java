@@ -90,6 +90,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
         send.reason(),
         send.text(),
         send.urgent(),
+        send.patient(),
         null,
         file.label(),
         !unfinished.files().isWhole(file),
@@ -119,6 +120,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
             ? "Withdrawing #" + content.cites().map(Citation::index).orElse(0L)
             : Legible.text(content.text()),
         content.urgent(),
+        Excerpts.patientOf(content),
         content.cites().filter(_ -> content.isAcknowledgement()).map(Citation::index).orElse(null),
         Excerpts.fileOf(content),
         false,

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.people.Reached;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.client.text.Legible;
@@ -111,6 +112,7 @@ record PagerRoutes(Session session, Readings readings, Citing citing, People peo
         Legible.line(leg.name()),
         leg.call().map(it -> it.conversation().toString()).orElse(null),
         leg.call().map(Message::index).orElse(0L),
+        leg.call().flatMap(Message::content).map(Excerpt::wordsOf).orElse(""),
         people.of(leg.called()),
         people.of(leg.coming()),
         leg.failure().map(Legible::line).orElse(null));

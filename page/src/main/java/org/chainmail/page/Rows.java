@@ -131,7 +131,7 @@ final class Rows {
             cautions(message),
             content.isWithdrawn(),
             content.mentioned().contains(me),
-            content.patient().map(Excerpts::view).orElse(null));
+            Excerpts.patientOf(content));
     return new Shown.Row(
         message.index(),
         message.hash().toString(),

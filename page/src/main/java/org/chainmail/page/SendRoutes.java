@@ -130,13 +130,14 @@ record SendRoutes(
   /** A message holds one file, so further files follow in messages of their own. */
   private void postFiles(
       ConversationId conversation, Content content, List<PickedFile> files, SendOptions options) {
+    Content further = content.patient().map(Content.of("")::about).orElse(Content.of(""));
     List<WaitingMessage> messages = new ArrayList<>();
     for (PickedFile file : files) {
       boolean first = messages.isEmpty();
       messages.add(
           new WaitingMessage(
               conversation,
-              first ? content : Content.of(""),
+              first ? content : further,
               Optional.of(file),
               first ? options : options.withId(session.device().newSendId()),
               new WaitingMessage.Moving()));

@@ -27,7 +27,12 @@ final class Shown {
       @Nullable Excerpt current) {}
 
   record Latest(
-      Excerpt standing, String text, boolean urgent, @Nullable FileLabel file, boolean settled) {}
+      Excerpt standing,
+      String text,
+      boolean urgent,
+      @Nullable FileLabel file,
+      @Nullable Patient patient,
+      boolean settled) {}
 
   record Unanswered(Excerpt inline, int acknowledged, List<Person> outstanding) {}
 
@@ -81,6 +86,7 @@ final class Shown {
       String role,
       @Nullable String conversation,
       long index,
+      String text,
       List<Person> called,
       List<Person> coming,
       @Nullable String failure) {}
@@ -113,6 +119,7 @@ final class Shown {
       @Nullable String reason,
       String text,
       boolean urgent,
+      @Nullable Patient patient,
       @Nullable Long acknowledges,
       @Nullable FileLabel file,
       boolean lacksFile,

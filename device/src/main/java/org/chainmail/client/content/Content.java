@@ -29,7 +29,7 @@ public record Content(
     Optional<Version> version,
     List<Extension> extensions) {
 
-  private static final Extension WITHDRAWN = Extension.of("withdrawn", new byte[0]).asCritical();
+  static final Extension WITHDRAWN = Extension.of("withdrawn", new byte[0]).asCritical();
 
   public Content {
     // Readers show a remark as a mark on its original, where anything else in it would go unseen.

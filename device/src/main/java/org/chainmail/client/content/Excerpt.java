@@ -46,7 +46,37 @@ public final class Excerpt {
     String words = wordsBeside(version, otherVersion);
     String other = wordsBeside(otherVersion, version);
     int shared = Strings.commonPrefix(words, other).length();
-    return around(words, shared < DIFFERENCE_IN_SIGHT_CHARS || words.equals(other) ? 0 : shared);
+    return withPatient(
+        version,
+        around(words, shared < DIFFERENCE_IN_SIGHT_CHARS || words.equals(other) ? 0 : shared));
+  }
+
+  /** With a position in its {@linkplain #wordsOf words} in sight. */
+  public static String around(Message message, int position) {
+    return withPatient(message, around(words(message), position));
+  }
+
+  /** Puts back what a cut took of the patient, without whom the words could be anyone's. */
+  public static String withPatient(Message message, String excerpt) {
+    String label = labelOf(message);
+    if (label.isEmpty() || excerpt.startsWith(label)) {
+      return excerpt;
+    }
+    for (int cut = 1; cut < label.length(); cut++) {
+      if (excerpt.startsWith("…" + label.substring(cut))) {
+        return label.substring(0, cut) + excerpt.substring(1);
+      }
+    }
+    return label + " " + excerpt;
+  }
+
+  private static String labelOf(Message message) {
+    return message
+        .content()
+        .filter(it -> !it.isWithdrawn())
+        .flatMap(Content::patient)
+        .map(Patient::label)
+        .orElse("");
   }
 
   /** From the start of a word shortly before a position. */
@@ -73,7 +103,7 @@ public final class Excerpt {
 
   private static String caption(Message message) {
     String caption = Legible.text(message.content().orElseThrow().text()).strip();
-    return caption.isEmpty() ? "(no caption)" : caption;
+    return withPatient(message, caption.isEmpty() ? "(no caption)" : caption);
   }
 
   private static String words(Message message) {

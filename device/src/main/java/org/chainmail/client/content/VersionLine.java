@@ -139,7 +139,10 @@ final class VersionLine {
         .orElse(whole);
   }
 
-  /** A version's own choices, and under every other name the latest choice that lasts. */
+  /**
+   * A version's own choices, and under every other name the latest choice that lasts. None outlasts
+   * a withdrawal, which itself keeps only the mentions, so that it reaches whom the message did.
+   */
   static List<Extension> extensionsAfter(List<Said> earlier, List<Extension> own) {
     List<Extension> all = new ArrayList<>();
     for (Said said : earlier) {
@@ -148,6 +151,14 @@ final class VersionLine {
           .forEach(it -> all.add(it.keptAfter(said.order)));
     }
     all.addAll(own);
+    for (Said said : earlier) {
+      if (said.content.isWithdrawn()) {
+        all.removeIf(it -> chosenAt(it) <= said.order);
+      }
+    }
+    if (own.contains(Content.WITHDRAWN)) {
+      all.removeIf(it -> it.lasting() && !it.name().equals(Mentions.NAME));
+    }
     Map<String, Extension> byName = new TreeMap<>();
     for (Extension each : all) {
       byName.merge(each.name(), each, (one, next) -> chosenAt(next) >= chosenAt(one) ? next : one);

@@ -6,14 +6,18 @@ import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.UserId;
 
-/** One urgent message to several on-call roles, as it stands. */
+/**
+ * One urgent message to several on-call roles, as it stands.
+ *
+ * @param text empty if corrections have left the roles with different words
+ */
 public record TeamCall(SendId id, String text, long atMillis, List<Leg> legs) {
   /**
    * One role's part in it.
    *
    * @param call empty until it is saved
    * @param coming those who have acknowledged it
-   * @param failure why the role was not called, and will not be
+   * @param failure why nobody is being called
    */
   public record Leg(
       UserId role,

@@ -236,6 +236,6 @@ public class MessageSearch {
         .content()
         .map(Excerpt::wordsOf)
         .filter(query::matches)
-        .map(words -> new Hit(message, Excerpt.around(words, firstMatchIn(words))));
+        .map(words -> new Hit(message, Excerpt.around(message, firstMatchIn(words))));
   }
 }

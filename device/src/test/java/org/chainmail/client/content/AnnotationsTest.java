@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 class AnnotationsTest {
   private static final TestAuthority AUTHORITY = new TestAuthority();
+  private static final Patient JANE = new Patient("Jane Doe", "4711");
   private static final long NOW = 100 * RecentMessages.SHIFT.toMillis();
   private static final long LAST_WEEK = NOW - 14 * RecentMessages.SHIFT.toMillis();
 
@@ -82,6 +83,27 @@ class AnnotationsTest {
 
     assertThat(annotations.completed(last).content().flatMap(Content::file).map(Attachment::name))
         .contains("chart.pdf");
+  }
+
+  @Test
+  void noVersionKeepsAPatientFromBeforeAWithdrawal() {
+    Message order = add(1, "doctor", Content.of("10 mg").about(JANE));
+    Message withdrawal = add(2, "doctor", Content.withdrawing(order));
+    Message unaware = add(3, "doctor", Content.of("5 mg").correcting(order));
+    Message tagged = add(4, "doctor", Content.of("2 mg").about(JANE).correcting(order));
+
+    assertThat(annotations.completed(unaware).content().flatMap(Content::patient)).isEmpty();
+    assertThat(withdrawal.content().flatMap(Content::patient)).isEmpty();
+    assertThat(annotations.completed(tagged).content().flatMap(Content::patient)).contains(JANE);
+  }
+
+  @Test
+  void anExcerptFromAnywhereNamesItsPatientOnce() {
+    Message note = message(1, "doctor", Content.of("No known allergies. ".repeat(30)).about(JANE));
+
+    for (int position = 0; position < 600; position++) {
+      assertThat(Excerpt.around(note, position)).startsWith(JANE.label()).containsOnlyOnce("4711");
+    }
   }
 
   private boolean putsInDoubt(Message order, Optional<Payload> payload) {

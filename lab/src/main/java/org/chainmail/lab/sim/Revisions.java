@@ -1,7 +1,9 @@
 package org.chainmail.lab.sim;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendOptions;
@@ -19,11 +21,23 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.UserId;
 
 /** Messages with extensions, their corrections, and whether a reader is cautioned of both. */
-record Revisions(World world, Actions actions) {
+final class Revisions {
   private static final String TAG = "org.example.tag";
   private static final int SCREEN = 40;
+
+  private final World world;
+  private final Actions actions;
+
+  /** Who has written a withdrawal, which need not have landed. */
+  private final Set<UserId> withdrawers = new HashSet<>();
+
+  Revisions(World world, Actions actions) {
+    this.world = world;
+    this.actions = actions;
+  }
 
   /** Its user looks at the newest messages, and corrects one of their own or writes another. */
   void revise(SimulatedDevice device, DeviceCore core, Summary summary, Dice own) {
@@ -47,6 +61,7 @@ record Revisions(World world, Actions actions) {
     if (tags && original.isPresent() && own.oneIn(3)) {
       // The checker knows each message by its words, which readers are never shown.
       Content withdrawal = Content.withdrawing(original.get());
+      withdrawers.add(device.user());
       actions.send(
           device,
           core,
@@ -84,12 +99,20 @@ record Revisions(World world, Actions actions) {
 
   private void requireCautions(
       SimulatedDevice device, Message message, List<Message> screen, Annotations said) {
+    boolean mayBeUntagged = withdrawers.contains(message.author());
     for (Message later : screen) {
       if (later.content().flatMap(Content::corrects).filter(it -> it.matches(message)).isPresent()
           && message.content().isPresent()
           && !message.disowned()) {
         require(device, said.successorOf(message).isPresent(), "a corrected message stands");
-        require(device, !isTagged(message) || isTagged(later), "a correction lost an extension");
+        require(
+            device,
+            !isTagged(message) || isTagged(later) || mayBeUntagged,
+            "a correction lost an extension");
+        require(
+            device,
+            !isTagged(said.completed(message)) || isTagged(said.completed(later)),
+            "an extension ended without a withdrawal");
         boolean withdraws = later.content().filter(Content::isWithdrawn).isPresent();
         require(
             device,
@@ -100,7 +123,7 @@ record Revisions(World world, Actions actions) {
     boolean isIncomplete = Caution.allOf(message, said).contains(Caution.Plain.INCOMPLETE);
     require(
         device,
-        isIncomplete || !isTagged(message) || saysNothing(said.completed(message)),
+        isIncomplete || !isTagged(mayBeUntagged ? said.completed(message) : message),
         "a critical extension is passed over");
   }
 

@@ -93,6 +93,7 @@ final class Shift {
   private final World world;
   private final SimulatedStaff staff;
   private final Actions actions;
+  private final Revisions revisions;
   private final Duties duties;
   private final SpareKeyring spareKeys;
   private final Dice dice;
@@ -114,6 +115,7 @@ final class Shift {
       boolean shortHistory) {
     this.actions = actions;
     world = site.world();
+    revisions = new Revisions(world, actions);
     this.duties = duties;
     spareKeys = new SpareKeyring(site.authority(), staff);
     this.staff = staff;
@@ -262,8 +264,7 @@ final class Shift {
               (core, it) ->
                   actions.setRights(device, core, it, new Control.Seat(other, own.nextBoolean())));
       case REVISION ->
-          actions.inAnyConversation(
-              device, (core, it) -> new Revisions(world, actions).revise(device, core, it, own));
+          actions.inAnyConversation(device, (core, it) -> revisions.revise(device, core, it, own));
       case UPDATE ->
           interruptions.outgrow(
               device, own.pick(List.of(LaterForm.values())), own.millis(100, 8000));

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.people.Board;
 import org.chainmail.protocol.Control;
 import org.chainmail.wire.authority.ListRole;
@@ -143,6 +144,62 @@ class PagerScreensTest extends WardTest {
   }
 
   @Test
+  void everyFileBearsThePatientAndTheFirstTheCaption() {
+    tab.open("Triage");
+    enterPatient();
+    tab.press("Tag");
+    tab.attach("one.txt", "text/plain", new byte[] {1});
+    tab.attach("two.txt", "text/plain", new byte[] {2});
+    tab.composer().fill("Before and after");
+    tab.press("Send");
+
+    assertThat(tab.find(".message[data-index]")).hasCount(2);
+    assertThat(tab.saved("Before and after")).containsText("one.txt");
+    assertThat(tab.find(".message[data-index] .patient")).hasCount(2);
+  }
+
+  @Test
+  void aCorrectionIsWrittenUnderItsOwnPatientAndNotTheConversations() {
+    String title = Patient.retitled("Triage", Optional.of(new Patient("John Roe", "12")));
+    nadia.device().conversation(ward).rename(title).settled().join();
+    nadia.say(ward, Content.of("10 mg").about(new Patient("Jane Doe", "4711")));
+
+    tab.open(title).actOn("10 mg", "Correct");
+
+    assertThat(tab.composer()).hasValue("10 mg");
+    assertThat(tab.find(".composer .patient")).containsText("Jane Doe");
+  }
+
+  @Test
+  void aMessageKeepsItsPatientWhileItWaitsAndWhenItIsEdited() {
+    tab.open("Triage");
+    enterPatient();
+    tab.press("Tag");
+    nadia.goOffline();
+    tab.attach("one.txt", "text/plain", new byte[] {1});
+    tab.composer().fill("Rate 138");
+    tab.press("Send");
+    assertThat(tab.find(".outbox .patient")).containsText("Jane Doe");
+
+    tab.press("Edit");
+
+    assertThat(tab.composer()).hasValue("Rate 138");
+    assertThat(tab.find(".composer .patient")).containsText("Jane Doe");
+  }
+
+  @Test
+  void aHitFarIntoANoteNamesItsPatient() {
+    oscar.say(
+        ward, Content.of(longNote() + "\nGive penicillin").about(new Patient("Jane Doe", "4711")));
+    arrive("Later ", 1);
+
+    tab.search("penicillin");
+
+    assertThat(tab.find(".hit")).containsText("Jane Doe, 4711");
+    assertThat(tab.find(".hit mark")).hasText("penicillin");
+  }
+
+  @Test
   void aConversationsPatientStandsAboveEveryMembersBox() {
     tab.open("Triage");
     enterPatient();
@@ -188,6 +245,17 @@ class PagerScreensTest extends WardTest {
     assertThat(tab.find("dialog")).containsText("1 of 2 coming");
     assertThat(tab.find("dialog .coming")).containsText("Ana Ruiz");
     tab.screenshot("who-is-coming");
+
+    tab.press("Open Arrest lead");
+    tab.actOn("Ward 7", "Correct");
+    tab.composer().fill("Cardiac arrest, Ward 8");
+    tab.press("Send");
+    assertThat(tab.saved("Ward 8")).isVisible();
+    tab.press("Back to conversations");
+    tab.press("On call");
+    tab.press("Call a team");
+    tab.find("dialog").getByText("My call of").click();
+    assertThat(tab.find("dialog .findings li")).containsText(new String[] {"Ward 8", "Ward 7"});
   }
 
   @Test

@@ -280,6 +280,32 @@ class PagerTest extends DisasterWard {
   }
 
   @Test
+  void aCorrectionAfterAWithdrawalDoesNotNameItsPatient() {
+    post(sister, Content.of("HIV positive").about(new Patient("Jane Doe", "4711")));
+    Message first = held(sister, "HIV positive");
+    post(sister, Content.withdrawing(first));
+
+    post(sister, Content.of("Wrong ward, sorry").correcting(first));
+
+    assertThat(transcriptOn(nurse)).contains("Wrong ward").doesNotContain("Jane");
+    assertThat(hitsOn(nurse, "4711")).isEmpty();
+  }
+
+  @Test
+  void aTeamCallToTheCallersOwnRoleSaysThatNobodyIsCalled() {
+    site.authority().listRole(ROLE, List.of(sister.user()), 300);
+    settle();
+    SendId id = now(sister, DeviceCore::newSendId);
+
+    sister.run(it -> it.teamCalls().start(id, Map.of(ROLE, "Cardiology"), Content.of("Arrest")));
+    settle();
+
+    TeamCall call = now(sister, it -> it.teamCalls().find(id)).orElseThrow();
+    assertThat(call.legs().getFirst().failure()).contains("nobody but you is on call for it");
+    assertThat(call.isSettled()).isTrue();
+  }
+
+  @Test
   void onlyItsAuthorCanWithdrawAMessage() {
     post(sister, Content.of("stop dose"));
 

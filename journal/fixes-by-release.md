@@ -13,7 +13,7 @@ They made the changelog 10,000 words long, and hid its upgrade steps. Each line 
 - **Pushes are a third smaller,** and a ward's messages wait for no batch. A witness's heap no longer grows with its conversations. `cluster status` shows each shard's load, new groups avoid crowded ones, and shards are led from sites that are near another.
 - **Laboratory results arrive over [HL7](../docs/hl7.md).** `pipe` can write to a login, list its conversations and follow them all.
 - **A major incident no longer stops a busy ward.** In 0.4.0 one that fell behind could stay behind for good. Removals that queue now share one new key, and a phone on a mobile network loses fewer races.
-- **Several witnesses cover for each other.** With two or more, every receipt has one behind it, and each conversation has two. Losing one stops no removal, hold or join, and with three no restart. A witness notices a damaged log.
+- **Several witnesses cover for each other.** With two or more, every receipt has one behind it, and each conversation has two. Losing one stops no removal, hold or join, and with three no restart. A witness or a device notices a damaged log.
 - **A restored ward gets back its members, rights and title,** in whatever order lost entries return. Holds and erasures outlast more restores. A ward that was continued twice says so, and `retire` ends one of the two.
 - **The page shows no withdrawn dose as standing** in a search hit, a quotation, a translated page or after undo, and loses no keys at a restore. An urgent call stays in sight while its shard is closed. A shared PC keeps no typed recovery phrase.
 - **Pushes survive** a dead connection, an ended subscription, a new authority and an outbound proxy.

@@ -36,6 +36,7 @@ final class KeyReplacements {
     List<SimulatedDevice> unrevoked = devices.stream().filter(it -> !it.isRevoked()).toList();
     site.authority().replaceKey();
     unrevoked.stream().filter(SimulatedDevice::isRevoked).forEach(SimulatedDevice::revoke);
+    site.network().hangUpOnDevices();
     for (ServerRole server : ServerRole.values()) {
       devices.forEach(device -> device.cutFrom(server));
     }

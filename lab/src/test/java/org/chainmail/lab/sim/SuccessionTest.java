@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
@@ -94,6 +96,22 @@ class SuccessionTest extends SimulatedWard {
     assertThat(doctor.knownRevocations()).doesNotContain(sister.certificate().id());
     assertThat(messagesOn(sister)).map(it -> it.text().orElseThrow()).containsExactly("after");
     assertThat(sister.view(ward).orElseThrow().access().members()).hasSize(3);
+  }
+
+  @Test
+  void aDeviceThatIsFrozenMeanwhileIsPushedNothingUnderTheNewKey() {
+    Runnable thaw = Objects.requireNonNull(nurse.machine().process()).freeze();
+    send(doctor, "before");
+    key.replace();
+    send(doctor, "after");
+
+    thaw.run();
+    settle();
+
+    assertThat(world.events()).noneMatch(Observation.Alarm.class::isInstance);
+    assertThat(messagesOn(nurse))
+        .map(it -> it.text().orElseThrow())
+        .containsExactly("before", "after");
   }
 
   @Test

@@ -2,12 +2,14 @@ package org.chainmail.lab.sim.world;
 
 import com.google.common.net.HostAndPort;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Role;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
@@ -26,6 +28,7 @@ public final class Network {
       SimulatedProcess process, Function<Certificate, SimulatedThread> threads, Gate gate) {}
 
   private final Map<String, Listener> listeners = new HashMap<>();
+  private final Map<SimulatedSocket, SimulatedThread> fromDevices = new LinkedHashMap<>();
 
   public static HostAndPort addressOf(String machine) {
     return HostAndPort.fromParts(machine, PORT);
@@ -53,6 +56,17 @@ public final class Network {
     thread.after(DIAL_NANOS, () -> call.fail(lost("it does not answer")));
     call.shakeHands(HANDSHAKE_ROUND_TRIPS);
     return call.admitted;
+  }
+
+  /** At the servers' end, so that nothing more is sent even to a device that is frozen. */
+  public void hangUpOnDevices() {
+    fromDevices.forEach(
+        (socket, thread) ->
+            thread.execute(
+                () -> {
+                  var _ = socket.close();
+                }));
+    fromDevices.clear();
   }
 
   private Listener listenerOn(String machine) {
@@ -119,6 +133,10 @@ public final class Network {
       SimulatedSocket far = new SimulatedSocket(own, back);
       near.join(far);
       var _ = own.register(far);
+      if (caller.role() == Role.DEVICE) {
+        fromDevices.keySet().removeIf(socket -> !socket.isOpen());
+        fromDevices.put(far, own);
+      }
       Connection.over(
           far,
           connection -> {

@@ -10,26 +10,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Urgent messages, corrections and files, for a person at a terminal and for a program. */
 @Tag("release")
-class BotsIT {
+class BotsIT extends SharedWard {
   private static final String LAB_BOT =
       Path.of("../examples/lab_bot.py").toAbsolutePath().toString();
 
-  @TempDir static Path folder;
-  private static Ward ward;
-
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.onCluster("enroll", "bob", "--home", ward.home("tablet").toString()).succeeds();
     ward.enroll("alice", "bob", "lab");
   }
@@ -38,11 +31,6 @@ class BotsIT {
   @AfterEach
   void takeEveryoneOffline() {
     ward.killCommands();
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import org.chainmail.client.Device;
@@ -18,28 +17,17 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Extension;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a later release writes is never misread, wherever it is printed. */
 @Tag("release")
-class FormsIT {
-  @TempDir static Path folder;
-  private static Ward ward;
+class FormsIT extends SharedWard {
 
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("doctor", "nurse");
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

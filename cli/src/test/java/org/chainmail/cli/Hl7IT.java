@@ -12,33 +12,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Results from python-hl7's client, and over TLS from OpenSSL's, reach a ward. */
 @Tag("release")
-class Hl7IT {
+class Hl7IT extends SharedWard {
   private static final String POTASSIUM = "OBX|1|NM|K^Potassium||6.4|mmol/L||HH|||F";
   private static final String SODIUM = "OBX|2|NM|NA^Sodium||139|mmol/L|||||F";
   private static final String CORRECTION = "OBX|1|NM|K^Potassium||4.1|mmol/L|||||C";
 
-  @TempDir static Path folder;
-  private static Ward ward;
   private String title;
   private String chat;
   private Typed listener;
   private int port;
 
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("alice", "lab");
   }
 
@@ -51,11 +45,6 @@ class Hl7IT {
   @AfterEach
   void stopListening() {
     ward.killCommands();
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -14,30 +13,18 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What was typed goes where it was meant to, and only while it is meant to. */
 @Tag("release")
-class OutboxIT {
+class OutboxIT extends SharedWard {
   private static final SendOptions PATIENT = SendOptions.DEFAULT.withExpiry(Duration.ofHours(1));
 
-  @TempDir static Path folder;
-  private static Ward ward;
-
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("alice", "bob", "carol");
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

@@ -2,32 +2,19 @@ package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A device that lacks a key, or the news, does not pass off what it has as the whole. */
 @Tag("release")
-class PartialKnowledgeIT {
-  @TempDir static Path folder;
-  private static Ward ward;
+class PartialKnowledgeIT extends SharedWard {
 
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("ada", "ben", "cleo", "records");
     ward.onCluster("authority", "keeper", "records").succeeds();
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

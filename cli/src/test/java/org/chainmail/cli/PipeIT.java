@@ -15,39 +15,27 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What is sent in a program's name is what it meant, and it is told truly how that ended. */
 @Tag("release")
-class PipeIT {
+class PipeIT extends SharedWard {
   private static final String LAB_BOT =
       Path.of("../examples/lab_bot.py").toAbsolutePath().toString();
-
-  @TempDir static Path folder;
-  private static Ward ward;
 
   private String chat;
 
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("alice", "lab", "feed", "clerk");
   }
 
   @AfterEach
   void takeEveryoneOffline() {
     ward.killCommands();
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

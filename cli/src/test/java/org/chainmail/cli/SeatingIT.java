@@ -9,31 +9,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Wards are founded and seated from a list, by commands and by a program. */
 @Tag("release")
-class SeatingIT {
+class SeatingIT extends SharedWard {
   private static final String SEAT_WARDS =
       Path.of("../examples/seat_wards.py").toAbsolutePath().toString();
 
-  @TempDir static Path folder;
-  private static Ward ward;
-
   @BeforeAll
-  static void start() {
-    ward = new Ward(folder);
-    ward.up();
+  static void enroll() {
     ward.enroll("ann", "bob", "cy", "seater", "o'brien");
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    ward.close();
   }
 
   @Test

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import java.util.List;
-import java.util.Optional;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.step.Steps;
-import org.chainmail.protocol.Level;
-import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.MoveOn;
@@ -19,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A device whose node answers so late that it has begun to dial another. */
-class RelayConnectionTest implements RelayConnection.Events {
+class RelayConnectionTest extends IgnoredEvents {
   private static final RelayFrame.Builder WELCOME =
       RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setShards(1));
   private static final RelayFrame.Builder PONG =
@@ -100,32 +97,5 @@ class RelayConnectionTest implements RelayConnection.Events {
           event.run();
           relay.watch();
         });
-  }
-
-  @Override
-  public void onConnected() {}
-
-  @Override
-  public void onDisconnected() {}
-
-  @Override
-  public void onStranded() {}
-
-  @Override
-  public void onFrame(RelayFrame frame) {}
-
-  @Override
-  public boolean isWaiting() {
-    return false;
-  }
-
-  @Override
-  public Level supportedLevel() {
-    return Level.NEWEST;
-  }
-
-  @Override
-  public Optional<Revocation> signedLevelAbove(Level known) {
-    return Optional.empty();
   }
 }

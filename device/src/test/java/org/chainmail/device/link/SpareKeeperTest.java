@@ -9,14 +9,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.TestHost.Dialled;
 import org.chainmail.device.step.Steps;
-import org.chainmail.protocol.Level;
-import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
@@ -29,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device before twelve scripted gateways, four in each of the zones a, b and c. */
-class SpareKeeperTest implements RelayConnection.Events {
+class SpareKeeperTest extends IgnoredEvents {
   private static final List<String> NODES =
       List.of("a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4", "c1", "c2", "c3", "c4");
 
@@ -378,26 +375,5 @@ class SpareKeeperTest implements RelayConnection.Events {
   @Override
   public void onDisconnected() {
     outages++;
-  }
-
-  @Override
-  public void onStranded() {}
-
-  @Override
-  public void onFrame(RelayFrame frame) {}
-
-  @Override
-  public boolean isWaiting() {
-    return false;
-  }
-
-  @Override
-  public Level supportedLevel() {
-    return Level.NEWEST;
-  }
-
-  @Override
-  public Optional<Revocation> signedLevelAbove(Level known) {
-    return Optional.empty();
   }
 }

@@ -59,13 +59,7 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(outcomeOf(keeper, new Control.Hold(false))).isInstanceOf(Outcome.Saved.class);
     restoreAndGoOn();
 
-    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
-
-    SimulatedDevice tablet = enrol("nurse");
-    settle();
-    assertThat(messagesOn(tablet))
-        .map(Message::legibility)
-        .containsExactly(Message.Legibility.ERASED);
+    assertErasable(index);
   }
 
   @ParameterizedTest(name = "the old shard loses the hold in a second restore: {0}")
@@ -121,13 +115,7 @@ class HoldsAfterRestoreTest extends DisasterWard {
     switchOff(keeper);
     restoreAndGoOn();
 
-    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
-
-    SimulatedDevice tablet = enrol("nurse");
-    settle();
-    assertThat(messagesOn(tablet))
-        .map(Message::legibility)
-        .containsExactly(Message.Legibility.ERASED);
+    assertErasable(index);
   }
 
   @Test
@@ -234,5 +222,15 @@ class HoldsAfterRestoreTest extends DisasterWard {
     Summary newest = summaryOn(nurse, newestOn(nurse));
     assertThat(newest.members()).containsKey(auditor.user()).doesNotContainKey(keeper.user());
     assertThat(summaryOn(auditor, newest.id()).title()).isEqualTo("Ward 7");
+  }
+
+  private void assertErasable(long index) {
+    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
+
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
   }
 }

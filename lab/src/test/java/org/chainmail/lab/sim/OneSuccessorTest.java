@@ -137,12 +137,7 @@ class OneSuccessorTest extends DisasterWard {
   @ValueSource(booleans = {true, false})
   void halvesWithOtherMembersBothGoOnAndWarnUntilOneIsRetired(boolean retiresHers) {
     SimulatedDevice porter = enrol("porter");
-    settle();
-    suspend(porter);
-    ConversationId byHand = splitAfter(id -> seat(porter, id));
-    wake(porter);
-    post(porter, byHand, Content.of("bed is ready"), PATIENT);
-    world.runFor(Duration.ofMinutes(1));
+    ConversationId byHand = splitWithANewcomerWhoWrites(porter);
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
     ConversationId hers = summaryOn(nurse, byHand).successor().orElseThrow();
     ConversationId his = newestOn(nurse);
@@ -203,12 +198,7 @@ class OneSuccessorTest extends DisasterWard {
   @KnownIssue(failsAt = "the rivals that the newcomer is warned of")
   void someoneWhoIsInOnlyOneHalfIsWarnedToo() {
     SimulatedDevice porter = enrol("porter");
-    settle();
-    suspend(porter);
-    ConversationId byHand = splitAfter(id -> seat(porter, id));
-    wake(porter);
-    post(porter, byHand, Content.of("bed is ready"), PATIENT);
-    world.runFor(Duration.ofMinutes(1));
+    ConversationId byHand = splitWithANewcomerWhoWrites(porter);
 
     assertThat(rivalsOn(porter, summaryOn(porter, byHand).successor().orElseThrow()))
         .as("the rivals that the newcomer is warned of")
@@ -389,5 +379,15 @@ class OneSuccessorTest extends DisasterWard {
 
     assertThat(outcomes).hasSize(2).containsOnlyOnce(new Outcome.Refused(Refusal.CONTINUED));
     assertThat(nurse.recorder().heardOf()).hasSize(2);
+  }
+
+  private ConversationId splitWithANewcomerWhoWrites(SimulatedDevice porter) {
+    settle();
+    suspend(porter);
+    ConversationId byHand = splitAfter(id -> seat(porter, id));
+    wake(porter);
+    post(porter, byHand, Content.of("bed is ready"), PATIENT);
+    world.runFor(Duration.ofMinutes(1));
+    return byHand;
   }
 }

@@ -58,3 +58,16 @@ Both versions were profiled at a tenth, with three witnesses and three workers. 
 
 Spare connections were not profiled apart. But under a limit of 20,000 open files they make seven workers out of five, and each repeats a message's first pass, compiles and collects.
 That makes 14 collecting threads at once in place of 10, on about eight free cores.
+
+## Less garbage on devices
+
+Buffers for entries and for a short push's receipt now have their exact size, so they are not copied. This is a loop over one message with a body of 200 bytes, and the output is the same.
+
+| Bytes allocated | Before | After |
+|---|---|---|
+| Expanding a short push | 6,224 | 5,040 |
+| Encoding an entry | 1,168 | 552 |
+
+That is about 2% of a worker's garbage (computed), too little to see in a run. A report to the witness now hashes its statement once, which was not timed.
+
+Not built: hashing into a kept buffer, and parsing the relay's frames in place. Each is 4% of the garbage. The first needs another call in the browser's SHA-256, and the second keeps whole frames alive.

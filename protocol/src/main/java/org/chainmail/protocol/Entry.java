@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
  * does not hold that position: the reader supplies it, and the signature fits or does not.
  */
 public final class Entry {
+  /** A message's encoded size without its body and certificate. */
+  public static final int FIXED_BYTES =
+      3 + Integer.BYTES + 2 * Long.BYTES + 3 * Hash.BYTES + Ed25519.SIGNATURE_BYTES;
+
   private final Header header;
   private final Hash headerDigest;
   private final byte @Nullable [] body;
@@ -117,8 +121,8 @@ public final class Entry {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(400 + bodyBytes()).version(header.isLinked());
-    out.u64(header.seq()).u8(header.kind().code()).hash(header.epoch());
+    Encoder out = new Encoder(FIXED_BYTES + bodyBytes() + sender.encodedBytes());
+    out.version(header.isLinked()).u64(header.seq()).u8(header.kind().code()).hash(header.epoch());
     header.writeBase(out).bool(body != null);
     if (body == null) {
       out.hash(header.bodyHash());

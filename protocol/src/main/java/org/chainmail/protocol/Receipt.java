@@ -16,7 +16,8 @@ public record Receipt(
     List<Hash> path,
     Certificate node,
     byte[] signature) {
-  private static final int FIXED_BYTES =
+  /** An encoding's size without its path and certificate. */
+  public static final int FIXED_BYTES =
       1 + Statement.BYTES + 3 * Integer.BYTES + Ed25519.SIGNATURE_BYTES;
 
   public static Receipt sign(Statement statement, Signer node) {

@@ -44,7 +44,7 @@ final class Reports {
                   .build())
           : Optional.empty();
     }
-    Report.Builder report = of(receipt);
+    Report.Builder report = of(receipt, digest);
     proofs.forEach(proof -> report.addProofs(Protos.bytes(proof.encode())));
     return Optional.of(report.addAllRoster(roster).build());
   }
@@ -71,9 +71,13 @@ final class Reports {
 
   /** A head, whatever the witness holds. */
   static Report.Builder of(Receipt receipt) {
+    return of(receipt, Protos.bytes(receipt.statement().digest()));
+  }
+
+  private static Report.Builder of(Receipt receipt, ByteString digest) {
     return Report.newBuilder()
         .setConversation(Protos.bytes(receipt.conversation()))
-        .setDigest(Protos.bytes(receipt.statement().digest()))
+        .setDigest(digest)
         .setReceipt(Protos.bytes(receipt.encode()));
   }
 

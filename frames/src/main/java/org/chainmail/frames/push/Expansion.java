@@ -12,6 +12,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayFrame;
@@ -39,10 +40,12 @@ public record Expansion(PushExpander.Context context, RelayFrame frame, byte[] t
             .setPrevious(Protos.bytes(tip.head.hash()));
     Tip last = readEntries(in, tip, context.sender(), delivery);
     Hash checkpoint = hashOr(in, in.readRawByte(), tip.checkpoint);
-    Encoder receipt = new Encoder(512).version();
-    new Statement(tip.conversation, last.head, hash(in), checkpoint).write(receipt);
-    receipt.u32(in.readUInt32()).u32(in.readUInt32());
+    Statement statement = new Statement(tip.conversation, last.head, hash(in), checkpoint);
+    int position = in.readUInt32();
+    int batchSize = in.readUInt32();
     byte[] path = in.readByteArray();
+    Encoder receipt = new Encoder(Receipt.FIXED_BYTES + path.length + context.node().length);
+    statement.write(receipt.version()).u32(position).u32(batchSize);
     receipt.u32(path.length / Hash.BYTES).raw(path).raw(context.node());
     receipt.raw(in.readRawBytes(Layout.SIGNATURE_BYTES));
     if (!in.isAtEnd()) {
@@ -66,15 +69,18 @@ public record Expansion(PushExpander.Context context, RelayFrame frame, byte[] t
     Head base = tip.head;
     for (int i = 0; i < count; i++) {
       int gives = in.readRawByte();
-      Encoder entry = new Encoder(640).u8(1).u64(in.readUInt64()).u8(in.readRawByte());
+      long seq = in.readUInt64();
+      int kind = in.readRawByte();
       long unseen = Protos.index(in.readUInt64());
       epoch = hashOr(in, gives & Layout.NEW_EPOCH, epoch);
       Head implied = unseen <= i ? heads.get(i - (int) unseen) : base;
       long baseIndex = heads.getLast().index() - unseen;
       base = new Head(baseIndex, hashOr(in, gives & Layout.NEW_BASE, implied.hash()));
       checkpoint = hashOr(in, gives & Layout.NEW_CHECKPOINT, checkpoint);
-      base.write(entry.hash(epoch)).hash(checkpoint).bool(true).blob(in.readByteArray());
+      byte[] body = in.readByteArray();
       sender = (gives & Layout.NEW_SENDER) == 0 ? sender : in.readByteArray();
+      Encoder entry = new Encoder(Entry.FIXED_BYTES + body.length + sender.length);
+      base.write(entry.u8(1).u64(seq).u8(kind).hash(epoch)).hash(checkpoint).bool(true).blob(body);
       byte[] encoded = entry.raw(sender).raw(in.readRawBytes(Layout.SIGNATURE_BYTES)).toBytes();
       into.addEntries(Protos.bytes(encoded));
       heads.add(Entry.decode(tip.conversation, encoded).headAfter(heads.getLast()));

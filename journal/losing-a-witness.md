@@ -61,7 +61,7 @@ Those 8 to 30 s were the same for 201 devices as for 40,000, and a few devices w
 | A witness is stopped | It stops listening, and hangs up on 1,000 devices a second, or enough to end in 20 s. It serves the rest, and the nodes, meanwhile |
 
 In `SilentWitnessTest`, one of the two cases of a head within 15 s and the case of the pledge failed before. `DeviceRoundsTest` has the stop, by a new call. **None of the three was timed in turn with the old code.**
-In one run of `short-shift.json` at 0.04, one of three witnesses was frozen for 20 s, and another was later stopped, which took 3.8 s. There was no violation. The generator ran late in that run.
+In one run of `short-shift.json` at 0.04, one of three witnesses was frozen for 20 s, and another was later stopped, which took 3.8 s. There was no violation. Delivery p99 was 511 ms in one second, 10 s after the freeze, and 232 in one during the stop. The generator ran late in that run.
 
 ## Left
 

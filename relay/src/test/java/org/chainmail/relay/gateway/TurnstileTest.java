@@ -86,6 +86,7 @@ class TurnstileTest {
     sends.forEach(turnstile -> turnstile.onTakeOver(2));
 
     assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 500);
+    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
   }
 
   @Test

@@ -86,12 +86,13 @@ def main() -> int:
     parser.add_argument("--peak", type=int, default=230, help="seconds at the peak rate")
     parser.add_argument("--port", default="0", help="the cluster's first port")
     parser.add_argument("--only-roll", action="store_true", help="leave the level as it is")
+    parser.add_argument("--tuned", action="store_true", help="both releases are tuned already")
     options = parser.parse_args()
     out: Path = options.out.resolve()
     out.mkdir(parents=True)
     cluster = out / "cluster"
     last = subprocess.check_output([ROOT / "upgrade" / "previous-release"], text=True).strip()
-    for launcher in (last, BUILD):
+    for launcher in () if options.tuned else (last, BUILD):
         subprocess.check_call([launcher, "tune"])  # As the manual has every host do.
 
     def operate(launcher: str, *words: str) -> None:

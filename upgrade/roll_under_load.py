@@ -83,7 +83,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder, for the cluster and the reports")
     parser.add_argument("--scale", default="0.1")
-    parser.add_argument("--peak", type=int, default=230, help="seconds at the peak rate")
+    parser.add_argument("--peak", type=int, default=280, help="seconds at the peak rate")
     parser.add_argument("--port", default="0", help="the cluster's first port")
     parser.add_argument("--only-roll", action="store_true", help="leave the level as it is")
     parser.add_argument("--tuned", action="store_true", help="both releases are tuned already")

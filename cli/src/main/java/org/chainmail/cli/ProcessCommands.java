@@ -112,21 +112,21 @@ final class ProcessCommands {
             "%s is down, so restarting another host would interrupt the authority. Start it first."
                 .formatted(hostsDown.getFirst()));
       }
+      Recovery recovery = new Recovery(nodes);
       Duration steady = Duration.ZERO;
       // The authority comes last because it serves the page, which browsers then take up.
       for (Server server : Iterables.concat(cluster.witnesses(), nodes, cluster.authorities())) {
         if (!server.isUp()) {
           continue;
         }
-        List<Server> behind = Recovery.await(nodes, steady);
-        if (!behind.isEmpty()) {
+        Optional<String> behind = recovery.await(steady);
+        if (behind.isPresent()) {
           tell(
-              "After %d minutes, messages are still late at %s. So %s and the rest were left running. Repeat this at a quieter time."
-                  .formatted(Recovery.LIMIT.toMinutes(), behind, server));
+              "After %d minutes, %s. So %s and the rest were left running. Repeat this at a quieter time."
+                  .formatted(Recovery.LIMIT.toMinutes(), behind.get(), server));
           return Exit.PENDING;
         }
         cluster.awaitSettled();
-        boolean crowded = Recovery.serveACrowd(nodes);
         server.stop();
         cluster.start(List.of(server));
         cluster.awaitSettled();
@@ -138,7 +138,9 @@ final class ProcessCommands {
         }
         if (server.kind() == Server.Kind.WITNESS && cluster.witnesses().size() > 1) {
           steady = REDIAL;
-        } else if (nodes.contains(server) && !server.equals(nodes.getLast()) && crowded) {
+        } else if (nodes.contains(server)
+            && !server.equals(nodes.getLast())
+            && recovery.hadACrowd()) {
           steady = WARM_UP;
         } else {
           steady = Duration.ZERO;

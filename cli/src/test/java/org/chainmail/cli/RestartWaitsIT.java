@@ -6,15 +6,19 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.relay.timing.Timings;
@@ -27,13 +31,24 @@ import org.junit.jupiter.api.io.TempDir;
 /** The test serves the node's metrics in its place, so that it is behind without any load. */
 @Tag("release")
 class RestartWaitsIT {
+  private static final int CROWD = 1000;
+
   @TempDir Path folder;
 
   private final PrometheusMeterRegistry meters = Monitor.newRegistry();
-  private final Timer lateSends = Timings.frameToWrite(meters);
+  private final AtomicInteger connections = new AtomicInteger(CROWD);
+
+  /** One for each reading of the metrics. */
+  private final Queue<Runnable> symptoms = new ConcurrentLinkedQueue<>();
 
   @Test
   void nothingMoreStopsUntilANodeThatFellBehindHasRecovered() throws IOException {
+    meters.gauge("chainmail.connections", connections);
+    Stream.<Runnable>of(
+            () -> Timings.frameToWrite(meters).record(Duration.ofSeconds(40)),
+            () -> meters.counter("chainmail.repeats").increment(50),
+            () -> connections.set(CROWD / 2))
+        .forEach(symptom -> symptoms.addAll(Collections.nCopies(3, symptom)));
     try (Ward ward = new Ward(folder)) {
       ward.up("--nodes=1");
       LocalCluster cluster = LocalCluster.open(ward.dir());
@@ -52,14 +67,14 @@ class RestartWaitsIT {
 
       HttpServer standIn =
           HttpServer.create(new InetSocketAddress(node.host(), node.metricsPort()), 0);
-      BooleanSupplier behind = () -> !witness.pid().equals(firstWitness) && lateSends.count() < 5;
+      BooleanSupplier behind = () -> !witness.pid().equals(firstWitness);
       standIn.createContext("/", exchange -> answer(exchange, behind));
       standIn.start();
       try {
         var _ = starting.exitStatus();
         ward.onCluster("cluster", "restart");
         await().atMost(Typed.PATIENCE).until(() -> !node.pid().equals(firstNode));
-        assertThat(lateSends.count()).isEqualTo(5);
+        assertThat(symptoms).isEmpty();
       } finally {
         ward.killCommands();
         standIn.stop(0);
@@ -68,8 +83,9 @@ class RestartWaitsIT {
   }
 
   private void answer(HttpExchange exchange, BooleanSupplier behind) throws IOException {
-    if (behind.getAsBoolean()) {
-      lateSends.record(Duration.ofSeconds(40));
+    connections.set(CROWD);
+    if (behind.getAsBoolean() && !symptoms.isEmpty()) {
+      symptoms.remove().run();
     }
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);

@@ -21,6 +21,8 @@ BUILD = str(ROOT / "chainmail")
 WORKLOAD = ROOT / "workloads" / "brief-shift.json"
 # The workload's race and joins are over by then, and five calm seconds follow them.
 CALM_FROM, ROLL_FROM = 45, 50
+# Two run out of open files when their devices dial several nodes at once.
+WORKERS = 4
 
 
 class Step(NamedTuple):
@@ -38,7 +40,7 @@ def lengthen(peak_seconds: int, out: Path) -> Path:
 
 def bench(launcher: str, workload: Path, scale: str, cluster: Path, report: Path) -> list[str]:
     return [launcher, "bench", str(workload), f"--scale={scale}", f"--dir={cluster}",
-            f"--json-out={report}"]
+            f"--json-out={report}", f"--workers={WORKERS}"]
 
 
 def await_second_zero(load: subprocess.Popen[bytes], log: Path) -> float:

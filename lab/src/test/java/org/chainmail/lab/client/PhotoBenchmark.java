@@ -3,11 +3,16 @@ package org.chainmail.lab.client;
 import static com.google.common.base.Verify.verify;
 import static org.chainmail.lab.client.TimedHospital.forAll;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
@@ -16,6 +21,8 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.MemoryStore;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -37,7 +44,9 @@ final class PhotoBenchmark {
     List<UserId> users =
         IntStream.range(0, rate).mapToObj(n -> new UserId("camera" + run + "-" + n)).toList();
     List<Conversation> albums =
-        forAll(hospital.devicesInMemory(users), device -> device.create("Photos", List.of()));
+        forAll(
+            hospital.devices(users, PhotoBenchmark::storeWithoutChunks),
+            device -> device.create("Photos", List.of()));
     byte[] photo = new byte[PHOTO_BYTES];
     new Random(1).nextBytes(photo);
 
@@ -52,11 +61,37 @@ final class PhotoBenchmark {
           send(albums.get(n % rate), photo, n % FETCHED_ONE_IN == 0)
               .thenApply(savedNanos -> TimeUnit.NANOSECONDS.toMillis(savedNanos - dueNanos)));
     }
-    List<Long> millis = forAll(sends, send -> send).stream().sorted().toList();
+    List<Long> millis = new ArrayList<>();
+    Multiset<String> failures = HashMultiset.create();
+    for (CompletableFuture<Long> send : sends) {
+      try {
+        millis.add(TimedHospital.get(send));
+      } catch (CompletionException e) {
+        failures.add(String.valueOf(e.getCause()));
+      }
+    }
+    Collections.sort(millis);
+    int saved = millis.size();
     System.out.printf(
-        "%d photos: median %d ms, p99 %d ms, last %d ms%n",
-        count, millis.get(count / 2), millis.get(count * 99 / 100), millis.getLast());
+        "%d of %d photos: median %d ms, p99 %d ms, last %d ms; failures: %s%n",
+        saved,
+        count,
+        millis.get(saved / 2),
+        millis.get(saved * 99 / 100),
+        millis.getLast(),
+        failures);
     System.exit(0);
+  }
+
+  /** A real device keeps what it sent on its own disk. Here that would be 13 GB of one heap. */
+  private static DeviceStore storeWithoutChunks() {
+    DeviceStore store = new MemoryStore();
+    return Reflection.newProxy(
+        DeviceStore.class,
+        (_, method, args) ->
+            method.getName().equals("putNote") && args[0].toString().startsWith("chunks/SENT/")
+                ? null
+                : method.invoke(store, args));
   }
 
   /** Gives the time at which it was saved. */

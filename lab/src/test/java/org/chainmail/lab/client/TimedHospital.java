@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
@@ -24,6 +25,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.primitives.Entropy;
+import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterPlan;
@@ -121,9 +123,13 @@ final class TimedHospital implements AutoCloseable {
   }
 
   List<Device> devicesInMemory(List<UserId> users) throws IOException {
+    return devices(users, MemoryStore::new);
+  }
+
+  List<Device> devices(List<UserId> users, Supplier<DeviceStore> stores) throws IOException {
     List<Device> devices =
         certify(users).stream()
-            .map(each -> Device.with(each, new MemoryStore()).host(host).open())
+            .map(each -> Device.with(each, stores.get()).host(host).open())
             .toList();
     forAll(devices, Device::catchUp);
     return devices;

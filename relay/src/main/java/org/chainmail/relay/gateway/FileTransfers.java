@@ -3,6 +3,8 @@ package org.chainmail.relay.gateway;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Map;
@@ -22,6 +24,7 @@ import org.chainmail.relay.peer.FileAnswer;
 import org.chainmail.relay.peer.FileRequest;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.shard.Scheduler;
+import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.relay.Chunk;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
@@ -66,14 +69,22 @@ final class FileTransfers {
 
   private final FileBucket bucket;
   private final Scheduler scheduler;
+  private final FilePace pace;
+  private final Timer waits;
   private final AtomicLong tickets;
   private final Map<Asked, Transfer> open = new ConcurrentHashMap<>();
   private final Multiset<UserId> openByUser = ConcurrentHashMultiset.create();
   private final Map<Long, Transfer> awaitingLeader = new ConcurrentHashMap<>();
 
-  FileTransfers(FileBucket bucket, Scheduler scheduler, ScheduledExecutorService timer) {
+  FileTransfers(
+      FileBucket bucket,
+      Scheduler scheduler,
+      ScheduledExecutorService timer,
+      MeterRegistry meters) {
     this.bucket = bucket;
     this.scheduler = scheduler;
+    pace = new FilePace(scheduler.nanoTime());
+    waits = Timings.queueWait(meters, "files");
     // An answer to this node's last run must not put one chunk in the place of another.
     tickets = new AtomicLong(scheduler.random().nextLong());
     announce(timer);
@@ -103,21 +114,44 @@ final class FileTransfers {
       if (isStuck(earlier)) {
         session.send(Failures.answer(frame, Failures.ofFileStore()));
       }
-    } else if (open.size() >= MOST_OPEN
-        || openByUser.count(session.peer().subject()) >= MOST_OPEN_A_USER) {
-      session.send(
-          Failures.answer(
-              frame,
-              open.values().stream().anyMatch(this::isStuck)
-                  ? Failures.ofFileStore()
-                  : Failures.forNow(Failure.Reason.BUSY, "too many files are on their way")));
+    } else if (openByUser.count(session.peer().subject()) >= MOST_OPEN_A_USER) {
+      turnAway(transfer, 0);
+    } else if (open.size() >= MOST_OPEN || pace.isFull(scheduler.nanoTime())) {
+      turnAway(transfer, pace.turnAway(scheduler.nanoTime()));
     } else {
-      open.put(transfer.asked(), transfer);
-      openByUser.add(session.peer().subject());
-      awaitingLeader.put(ticket, transfer);
-      session.loop().after(LEADER_PATIENCE_NANOS, () -> giveUp(ticket));
-      session.noteAsked(shard.number());
-      scheduler.spawn(() -> askLeader(transfer, shard));
+      admit(transfer, shard);
+    }
+  }
+
+  private void turnAway(Transfer transfer, long absenceNanos) {
+    Failure busy =
+        Failures.forNow(Failure.Reason.BUSY, "too many files are on their way").toBuilder()
+            .setRetryAfterMs((int) TimeUnit.NANOSECONDS.toMillis(absenceNanos))
+            .build();
+    boolean isBucketsFault = open.values().stream().anyMatch(this::isStuck);
+    transfer.session.send(
+        Failures.answer(transfer.frame, isBucketsFault ? Failures.ofFileStore() : busy));
+  }
+
+  private void admit(Transfer transfer, ShardRoute shard) {
+    Session session = transfer.session;
+    GatewayLoop loop = session.loop();
+    long ticket = transfer.ticket; // The timer must not keep the chunk's bytes.
+    open.put(transfer.asked(), transfer);
+    openByUser.add(session.peer().subject());
+    awaitingLeader.put(ticket, transfer);
+    loop.after(LEADER_PATIENCE_NANOS, () -> giveUp(ticket));
+    session.noteAsked(shard.number());
+
+    long messageDelayNanos =
+        Math.max(loop.turnstiles().queueingNanos(), loop.turnstiles().shortage().holdNanos());
+    long waitNanos = pace.takeTurn(messageDelayNanos, scheduler.nanoTime());
+    waits.record(waitNanos, TimeUnit.NANOSECONDS);
+    Runnable ask = () -> scheduler.spawn(() -> askLeader(transfer, shard));
+    if (waitNanos == 0) {
+      ask.run();
+    } else {
+      loop.after(waitNanos, ask);
     }
   }
 

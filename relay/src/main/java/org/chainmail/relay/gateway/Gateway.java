@@ -103,7 +103,7 @@ public final class Gateway implements Gate {
     loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters);
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
-    files = bucket.map(it -> new FileTransfers(it, scheduler, threads));
+    files = bucket.map(it -> new FileTransfers(it, scheduler, threads, meters));
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
         new RequestRouter(cluster, screening, mirror, this::route, scheduler::spawn, meters, files);

@@ -9,6 +9,7 @@ import java.util.Optional;
 /** Changes a bucket only once it has seen that nobody else keeps anything at that address. */
 public final class OwnedBucket implements Bucket {
   private static final String LABEL = "owner";
+  private static final String TRIAL = "chainmail-trial";
 
   private final Bucket bucket;
   private final byte[] label;
@@ -20,10 +21,14 @@ public final class OwnedBucket implements Bucket {
     this.label = (label + "\n").getBytes(UTF_8);
   }
 
+  /** Also shows that the key may do all that a node will. */
   public static void requireUnclaimed(Bucket bucket) throws IOException {
     if (bucket.get(LABEL).isPresent()) {
       throw taken(bucket);
     }
+    bucket.put(TRIAL, new byte[1]);
+    bucket.list("", _ -> false);
+    bucket.delete(TRIAL);
   }
 
   private static IOException taken(Bucket bucket) {

@@ -141,6 +141,8 @@ final class S3Bucket implements Bucket {
           case "AuthorizationHeaderMalformed", "PermanentRedirect" ->
               ": check AWS_REGION and AWS_ENDPOINT_URL";
           case "RequestTimeTooSkewed" -> ": check this host's clock";
+          case "InternalError" -> ": it may be full. See that server's log";
+          case "with status 404" -> ": check that AWS_ENDPOINT_URL is an S3 server's";
           default -> "";
         };
   }

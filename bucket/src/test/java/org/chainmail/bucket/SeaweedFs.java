@@ -34,7 +34,9 @@ public final class SeaweedFs implements AutoCloseable {
   private static final String USERS =
       """
       {"identities": [{"name": "relay", "actions": ["Admin", "Read", "Write", "List"],
-        "credentials": [{"accessKey": "relay", "secretKey": "made-up-for-tests"}]}]}
+        "credentials": [{"accessKey": "relay", "secretKey": "made-up-for-tests"}]},
+       {"name": "reader", "actions": ["Read", "List"],
+        "credentials": [{"accessKey": "reader", "secretKey": "made-up-for-tests"}]}]}
       """;
 
   private final Path folder;

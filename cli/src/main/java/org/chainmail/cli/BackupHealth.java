@@ -25,9 +25,15 @@ record BackupHealth(ClusterStatus status) {
     if (isIncomplete()) {
       lines.add("It is INCOMPLETE until a snapshot has been sent.");
     }
-    problems()
-        .forEach((node, problem) -> lines.add("It FAILS on %s: %s.".formatted(node, problem)));
+    lines.addAll(failures());
     return Optional.of(String.join("\n", lines));
+  }
+
+  /** A sentence for each node that cannot write it. */
+  List<String> failures() {
+    return problems().entrySet().stream()
+        .map(it -> "The backup FAILS on %s: %s.".formatted(it.getKey(), it.getValue()))
+        .toList();
   }
 
   Optional<JsonObject> json() {

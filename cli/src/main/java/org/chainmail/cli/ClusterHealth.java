@@ -50,7 +50,7 @@ record ClusterHealth(ClusterStatus status) {
           .formatted(String.join(" and ", fullNodes()));
     }
     if (status.getSettled()) {
-      return (cutOff().isEmpty() ? "Healthy" : "Serving")
+      return (cutOff().isEmpty() && filesProblems().isEmpty() ? "Healthy" : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();
@@ -72,6 +72,16 @@ record ClusterHealth(ClusterStatus status) {
             .toList();
     long full = up.stream().filter(fullNodes()::contains).count();
     return full > 0 && up.size() - full <= up.size() / 2;
+  }
+
+  /** A sentence for each running node whose bucket for files fails. */
+  List<String> filesProblems() {
+    return status.getNodesList().stream()
+        .filter(node -> node.getUp() && !node.getFilesProblem().isEmpty())
+        .map(
+            node ->
+                "Files FAIL on %s: %s.".formatted(node.getSpec().getName(), node.getFilesProblem()))
+        .toList();
   }
 
   /** A sentence, if some nodes cannot follow the authority. */

@@ -74,6 +74,7 @@ record ClusterReport(
         .put("awaited", status.getAwaitedList())
         .put("waits_for", status.getWaitsFor().isEmpty() ? null : status.getWaitsFor())
         .put("levels", levels.json())
+        .put("files_problems", health().filesProblems())
         .put("backup", new BackupHealth(status).json().orElse(null))
         .put("authority_hosts", new HostsReport(levels.support()).json())
         .put("lacks_room", status.getLacksRoom())
@@ -140,11 +141,13 @@ record ClusterReport(
           String.format(Locale.ROOT, "%,d MiB", shard.getSizeMib()),
           note(shard));
     }
+    List<String> files = health().filesProblems();
     return verdict()
         + remedy()
         + "\n\n"
         + nodes
         + (status.getShardsCount() == 0 ? "" : "\n\n" + shards)
+        + (files.isEmpty() ? "" : "\n\n" + String.join("\n", files))
         + new BackupHealth(status).sentence().map(it -> "\n\n" + it).orElse("")
         + new HostsReport(levels.support()).sentence().map(it -> "\n\n" + it).orElse("")
         + levels.sentence().map(it -> "\n\n" + it).orElse("");

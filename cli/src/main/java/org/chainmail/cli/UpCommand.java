@@ -13,6 +13,7 @@ import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.Addresses;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,8 +87,10 @@ final class UpCommand extends Action {
       cluster.start(own);
       if (host == null) {
         cluster.init();
-        cluster.awaitReady();
+        ClusterStatus status = cluster.awaitReady();
         own.forEach(server -> requireServing(cluster, server));
+        new ClusterHealth(status).filesProblems().forEach(it -> tell(it));
+        new BackupHealth(status).failures().forEach(it -> tell(it));
       }
     } catch (ClusterException e) {
       down.forEach(Server::kill);

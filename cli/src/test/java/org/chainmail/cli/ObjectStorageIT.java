@@ -9,7 +9,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.chainmail.bucket.SeaweedFs;
 import org.chainmail.cluster.LocalCluster;
@@ -27,6 +29,12 @@ class ObjectStorageIT {
       throws IOException, InterruptedException {
     try (SeaweedFs s3 = new SeaweedFs(folder.resolve("s3"));
         Ward ward = new Ward(folder)) {
+      ward.export(withAKeyThatOnlyReads(s3));
+      assertThat(
+              ward.onCluster("up", "--detach", "--files=" + SeaweedFs.BUCKET + "/files")
+                  .exitsWith(1)
+                  .err())
+          .contains("AccessDenied");
       ward.export(s3.environment());
       assertThat(ward.onCluster("up", "--backup=s3://absent/backup").exitsWith(1).err())
           .contains("NoSuchBucket");
@@ -51,8 +59,27 @@ class ObjectStorageIT {
         staff.requireOneHistory();
         anOutageStopsOnlyFiles(ward, s3, Files.write(folder.resolve("scan"), new byte[300_000]));
         awaitBackup(ward, cluster);
+        theStatusNamesANodeWithAWrongKey(ward, s3);
       }
     }
+  }
+
+  private static Map<String, String> withAKeyThatOnlyReads(SeaweedFs s3) {
+    Map<String, String> environment = new HashMap<>(s3.environment());
+    environment.put("AWS_ACCESS_KEY_ID", "reader");
+    return environment;
+  }
+
+  private static void theStatusNamesANodeWithAWrongKey(Ward ward, SeaweedFs s3) {
+    ward.export(withAKeyThatOnlyReads(s3));
+    ward.onCluster("cluster", "stop", "n2").succeeds();
+    ward.onCluster("cluster", "start", "n2").succeeds();
+    await()
+        .atMost(Typed.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(ward.status().path("files_problems").toString())
+                    .containsSubsequence("Files FAIL on n2", "AccessDenied"));
   }
 
   private static void anOutageStopsOnlyFiles(Ward ward, SeaweedFs s3, Path scan)

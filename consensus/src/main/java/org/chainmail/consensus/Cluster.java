@@ -147,6 +147,11 @@ public interface Cluster extends AutoCloseable {
       return Level.ONE;
     }
 
+    /** Why the node's bucket for files fails, for the cluster's status. */
+    default Optional<String> filesProblem() {
+      return Optional.empty();
+    }
+
     /** Why the node hears nothing from the authority, for the cluster's status. */
     default Optional<String> whyCutOff() {
       return Optional.empty();

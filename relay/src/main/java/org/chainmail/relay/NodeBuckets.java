@@ -6,12 +6,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.bucket.OwnedBucket;
 import org.chainmail.consensus.backup.BackupPlan;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.relay.files.FileBucket;
 import org.chainmail.wire.Settings;
 import org.slf4j.Logger;
@@ -20,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The buckets that a node's settings name. A node starts even if they do not answer. */
 public final class NodeBuckets implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeBuckets.class);
+  private static final int TRIAL_EVERY_SECONDS = 5;
 
   /** The duration is how long they keep what only a restore could need. */
   public record Addresses(
@@ -40,6 +45,9 @@ public final class NodeBuckets implements AutoCloseable {
   private final long floorBytes;
   private final Optional<Bucket> backup;
   private final Optional<Bucket> files;
+  private final ScheduledExecutorService trials =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("retry-files").factory());
 
   NodeBuckets(Addresses addresses, TrustAnchor anchor, long floorBytes) throws IOException {
     this.floorBytes = floorBytes;
@@ -75,11 +83,20 @@ public final class NodeBuckets implements AutoCloseable {
   }
 
   Optional<FileBucket> forFiles(String node, MeterRegistry meters) {
-    return files.map(bucket -> new FileBucket(bucket, node, keep, meters));
+    return files.map(bucket -> watched(new FileBucket(bucket, node, keep, meters)));
+  }
+
+  /** So that the cluster's status shows the end of an outage though nobody sends a file. */
+  private FileBucket watched(FileBucket bucket) {
+    var _ =
+        trials.scheduleWithFixedDelay(
+            () -> bucket.mayTake(Limits.CHUNK_BYTES), 0, TRIAL_EVERY_SECONDS, TimeUnit.SECONDS);
+    return bucket;
   }
 
   @Override
   public void close() {
+    trials.shutdownNow();
     backup.ifPresent(Bucket::close);
     files.ifPresent(Bucket::close);
   }

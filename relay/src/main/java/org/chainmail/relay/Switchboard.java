@@ -87,6 +87,11 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
   }
 
   @Override
+  public Optional<String> filesProblem() {
+    return gateway.filesProblem();
+  }
+
+  @Override
   public Optional<String> whyCutOff() {
     return gateway.whyNotFollowing();
   }

@@ -35,7 +35,7 @@ public final class FileBucket {
   private final Counter missing;
   private final Counter written;
   private final Semaphore trials = new Semaphore(1);
-  private volatile boolean failing;
+  private volatile Optional<String> problem = Optional.empty();
 
   /** The duration is how long an object outlasts its last use, for the sake of restores. */
   public FileBucket(Bucket bucket, String self, Duration keep, MeterRegistry meters) {
@@ -57,6 +57,11 @@ public final class FileBucket {
 
   public Duration keep() {
     return keep;
+  }
+
+  /** Why a call has failed since the last write, if one has. It alone does not block. */
+  public Optional<String> problem() {
+    return problem;
   }
 
   /** Leaves this node's mark, by which the others tell that they use the same bucket. */
@@ -95,7 +100,7 @@ public final class FileBucket {
    * against its user, whose allowance a long outage must not use up.
    */
   public boolean mayTake(int bytes) {
-    if (failing && trials.tryAcquire()) {
+    if (problem.isPresent() && trials.tryAcquire()) {
       try {
         put(markOf(self), new byte[bytes]);
       } catch (IOException _) {
@@ -104,7 +109,7 @@ public final class FileBucket {
         trials.release();
       }
     }
-    return !failing;
+    return problem.isEmpty();
   }
 
   public void put(String key, byte[] chunk) throws IOException {
@@ -114,7 +119,7 @@ public final class FileBucket {
               bucket.put(key, chunk);
               return chunk.length;
             }));
-    failing = false;
+    problem = Optional.empty();
   }
 
   /** Empty unless it has that digest. One that is expected, and is not there, is reported. */
@@ -149,7 +154,7 @@ public final class FileBucket {
     try {
       return call.make();
     } catch (IOException e) {
-      failing = true;
+      problem = Optional.of(String.valueOf(e.getMessage()));
       failures.increment();
       if (complaints.tryAcquire()) {
         LOG.error("The bucket for files is failing: {}", e.getMessage());

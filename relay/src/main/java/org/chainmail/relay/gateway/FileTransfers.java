@@ -90,6 +90,10 @@ final class FileTransfers {
     announce(timer);
   }
 
+  Optional<String> problem() {
+    return bucket.problem();
+  }
+
   private void announce(ScheduledExecutorService timer) {
     scheduler.spawn(
         () -> {

@@ -463,6 +463,10 @@ public final class Gateway implements Gate {
         shard, _ -> new ShardRoute(shard, cluster, sessions, spares, loops, clock, meters));
   }
 
+  public Optional<String> filesProblem() {
+    return files.flatMap(FileTransfers::problem);
+  }
+
   /** Present while it learns of no enrolment and no revocation. It serves all the same. */
   public Optional<String> whyNotFollowing() {
     return mirror.whyNotFollowing();

@@ -48,6 +48,18 @@ final class DisasterBenchmark {
     Outcome outcome() {
       return send.settled().getNow(new Outcome.Pending(true));
     }
+
+    String kind() {
+      return outcome().getClass().getSimpleName();
+    }
+
+    boolean mayBeRead(int times) {
+      return switch (outcome()) {
+        case Outcome.Saved _ -> times == 1;
+        case Outcome.Refused _ -> times == 0;
+        case Outcome.Pending _ -> times <= 1;
+      };
+    }
   }
 
   private DisasterBenchmark() {}
@@ -101,17 +113,15 @@ final class DisasterBenchmark {
     devices.subList(0, WRITERS).forEach(Device::suspend);
 
     Multiset<String> read = readAll(reader, teams);
-    long wrong =
-        sent.stream()
-            .filter(it -> read.count(it.text) != (it.outcome() instanceof Outcome.Saved ? 1 : 0))
-            .count();
-    System.out.printf("%s; read %d; lost or repeated %d%n", outcomes(sent), read.size(), wrong);
-    System.exit(wrong == 0 ? 0 : 1);
+    Multiset<String> ends = HashMultiset.create();
+    sent.forEach(it -> ends.add("%s and read %d times".formatted(it.kind(), read.count(it.text))));
+    System.out.println(ends);
+    System.exit(sent.stream().allMatch(it -> it.mayBeRead(read.count(it.text))) ? 0 : 1);
   }
 
   private static Multiset<String> outcomes(Queue<Sent> sent) {
     Multiset<String> kinds = HashMultiset.create();
-    sent.forEach(it -> kinds.add(it.outcome().getClass().getSimpleName()));
+    sent.forEach(it -> kinds.add(it.kind()));
     return kinds;
   }
 

@@ -42,3 +42,15 @@ These machines allow a process 20,000 descriptors, which forced five times the g
 
 **The questions.** What is the p99 of the whole plain peak? And is a cut survived, now that [dials no longer block the loops](everyone-reconnects.md) and syncs give way to sends? Neither fault showed on one machine.
 Setting up is most of a run's cost, so one run answers both: the workload's 90 s, and then a further phase of 60 s at the same rate, with 11 more joins and no race.
+
+It ran once, at `8963aa4a`, on the same layout. **It left no report, so there is no p99 and no check of the answers.** Starting the machines and setting up took five minutes longer than before, which we had not allowed for, and they had to go back 15 s after the last send. These figures are from its progress lines.
+
+| Seconds | Saves a second | Sent and not yet saved | Relay cores |
+|---|---|---|---|
+| 24 to 94, plain | About 100,000 | 22,000 to 56,000 | 77 to 96 |
+| 99 to 109. The cut began between 95 and 98 | **About 12,000** | Rising to 1.1 million | 79 to 85 |
+| 109 to 119 | 42,000, then 92,000 | 1.4 million | 90 to 94 |
+| 119 to 149. It ended between 120 and 123 | 64,000 to 122,000 | 1.7 million at most | 111 to 140 |
+| 165 | | 216,000, and falling | 92 |
+
+So the whole plain peak was carried, and **the cut was not.** Sends were nearly stopped while the relay had cores to spare, which fits [windows that kept no room for taken-over devices](sends-behind-a-takeover.md). That was changed after this run, and is tested only in a model.

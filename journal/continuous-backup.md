@@ -38,3 +38,19 @@ On a shared machine whose load was 60 to 100 on 32 cores, one run each, with Sea
 | Verifying 1.4 GB | 4.3 s |
 
 **Its effect on p99 is not known.** No idle machine was free. One run with only the backup had a p99 of 5.2 s, with the generator itself 4.4 s late, and the next, with photos too, had 74 ms.
+
+## Every disk destroyed under load
+
+`DisasterBenchmark` has 200 devices write while it kills three nodes and deletes their data. The witness and the authority keep theirs. It runs `cluster restore`, `up` and `cluster resume`.
+Then the writers go offline, and a device that was off throughout reads everything. All this ran on 14 cores of a shared machine, with SeaweedFS's data in memory and the nodes on one disk.
+
+| Messages a second | Backup | Its age at the kill | Rate for each node | `restore`, `up`, `resume` | Saved | Of unknown fate | The reader |
+|---|---|---|---|---|---|---|---|
+| 300 | 1,084 MB | 2 s | 102 to 105 MB/s | 15, 47, 8 s | 33,551 | 39 | Not judged: the drill read each successor twice |
+| 500 | 1,085 MB | 1 s | 28 to 30 | 54, 61, 15 s | 88,215 | 252 | Got each saved message once |
+| 500 | 1,107 MB | 3 s | 27 to 29 | 50, 60, 15 s | 86,514 | 209 | Got every saved message, and three more |
+| 500 | 5 MB | 2 s | | 5, 10, 4 s | 29,586 | 67 | Got each saved message once |
+
+The second and third ran under a load of about 140.
+
+The three extra messages are not explained. A send of unknown fate may [be handed back later](../docs/restore.md#a-send-that-was-on-its-way), which is the likely cause, but the drill then counted that together with a repeat. It now tells them apart, and the fourth run had neither.

@@ -49,3 +49,4 @@ The noise between runs is larger than any cost of the backup, so these cannot pu
 The run with photos missed its target by far. Text fell behind within nine seconds, leaders changed ten times, and 54% of the peak's deliveries and 24 changes of members were unfinished at the end.
 No saved message was lost. All 7,600 photos were saved, after a median of 44 s. The generator ran 1.2 s late at p99, so the cores may simply have run out. We did not trace it.
 The next run needs the bucket and the senders on other machines.
+[That run, and the cause](files-give-way.md), came later.

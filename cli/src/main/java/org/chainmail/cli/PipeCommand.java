@@ -224,7 +224,7 @@ final class PipeCommand extends DeviceAction {
 
   private void list(Device device, PipeRequest request)
       throws InterruptedException, ExecutionException {
-    boolean caughtUp = finishes(device.catchUp(), patience);
+    boolean caughtUp = finishes(device.refresh(), patience);
     output.emit(
         new JsonObject()
             .put("event", "list")

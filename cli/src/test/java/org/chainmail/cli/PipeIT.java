@@ -14,7 +14,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +39,32 @@ class PipeIT extends SharedWard {
   @AfterEach
   void takeEveryoneOffline() {
     ward.killCommands();
+  }
+
+  @Test
+  void aListIsNotCaughtUpWhileTheRelayIsSilent() throws Exception {
+    List<String> list = List.of("{\"op\":\"list\"}");
+    Typed pipe = ward.as("lab", "pipe", "--wait=5");
+    Callable<Boolean> isCaughtUp =
+        () -> {
+          int before = pipe.lines().size();
+          pipe.input(list);
+          await()
+              .atMost(Typed.PATIENCE)
+              .until(() -> pipe.out().endsWith("\n") && pipe.out().lines().count() > before);
+          return pipe.lines().getLast().get("caught_up").asBoolean();
+        };
+    await().atMost(Typed.PATIENCE).until(isCaughtUp);
+    List<Server> nodes = LocalCluster.open(ward.dir()).nodes();
+
+    nodes.forEach(Server::pause);
+    try {
+      assertThat(isCaughtUp.call()).isFalse();
+    } finally {
+      nodes.forEach(Server::resume);
+    }
+
+    await().atMost(Typed.PATIENCE).until(isCaughtUp);
   }
 
   @Test

@@ -145,6 +145,11 @@ public final class Device implements AutoCloseable {
     return thread.await(DeviceCore::catchUp);
   }
 
+  /** As {@link #catchUp}, but asks the relay afresh, so it has all that was saved before. */
+  public CompletableFuture<Void> refresh() {
+    return thread.await(DeviceCore::refresh);
+  }
+
   /**
    * Completes once other members have the keys that they need from this device, or it is offline.
    * {@link #close} waits only briefly for that, so call this after many changes of members.

@@ -242,6 +242,12 @@ public final class DeviceCore {
     parts.readiness.whenCaughtUp(() -> result.accept(Done.DONE));
   }
 
+  /** As {@link #catchUp}, but asks again, since a connection can be silent and seem open. */
+  public void refresh(Callback<Done> result) {
+    parts.sync.onResync(List.of());
+    catchUp(result);
+  }
+
   public boolean isCaughtUp() {
     return parts.readiness.isCaughtUp();
   }

@@ -119,6 +119,8 @@ final class CollectionStories {
     say("flat", () -> set.stream().flatMap(it -> Stream.of(it, it)).skip(1).limit(9).toList());
     say("sorted", () -> deque.stream().filter(it -> it > key).distinct().sorted().toList());
     say("flat sorted", () -> set.stream().flatMap(it -> Stream.of(it, -it)).sorted().toList());
+    say("flat distinct", () -> deque.stream().flatMap(Stream::of).distinct().toList());
+    say("concat distinct", () -> Stream.concat(deque.stream(), set.stream()).distinct().toList());
     say("while", () -> deque.stream().dropWhile(it -> it < key).takeWhile(it -> it > 3).toList());
     say(
         "count",

@@ -16,3 +16,10 @@
 The page already refused a withdrawn file. Records keep it, and `audit --files` writes it.
 
 The simulation required that no correction ever loses an extension. It still does for an author who has written no withdrawal, and now requires of everyone that a reader is shown none ending without one.
+
+## The caption that was never sent
+
+A script once tagged a patient, attached two files and typed a caption, which never went. In Chromium at a phone's size, 20 such rounds lost none, some with the processor slowed four times.
+
+A script can lose one, and we saw both ways. While a whole conversation's tag is being saved, its dialog is still open: Playwright attaches files behind it, but what it types goes nowhere, with no error. And on a touch screen Enter begins a new line.
+A person would see either. The first script is lost, so this is the likely cause, and not a proved one.

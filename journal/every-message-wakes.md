@@ -29,6 +29,19 @@ Mutes and absences change too often for the directory's log. They are the author
 
 The leader's waking thread used 0.008 of a core in both runs with phones. The machine's noise is larger than any effect on p99, so these runs cannot rule out a small one. It was not timed at full size.
 
+### With real pushes
+
+Another patch that we did not keep gave each of 3,005 users one more device, which never connected. In one run each subscribed at the authority, which pushed over plain HTTP to a stand-in that answered after 50 ms.
+The workload was the same, with a peak of 55 s and no rehearsal, and everything shared nine cores.
+
+| Phones | Relay's cores | Delivery p50 | p99 | Generator late, p99 |
+|---|---|---|---|---|
+| 3,005 | 3.04 | 198 ms | 22 s | 15 s |
+| None | 3.07 | 955 ms | 28 s | 17 s |
+
+**These say nothing of p99**, because the generator fell behind from its cold start in both. Rehearse, or lower the rate.
+They do show the pace: 3,005 pushes in the first ten seconds, none until a minute had nearly passed, and then 3,005 more, at up to 1,557 a second.
+
 ## 5,000 pushes a second
 
 `RingerBenchmark` has one host push to 50,000 phones in each round, over TLS and HTTP/2, to a stand-in that allows 100 streams and answers after 50 ms. The machine was shared, and the cores include the stand-in's.

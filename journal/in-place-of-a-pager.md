@@ -16,6 +16,9 @@ These were decided by reasoning. The other options were not built.
 `workloads/notice.json` posts one message to every channel of 2,000 at once. At scale 0.1 on a shared machine (6,000 people, 14,994 devices, 3 channels), a channel's last device had it after 126 ms at the median and 316 ms at worst, of nine.
 The aim is 5 s for 60,000 people, and that size has not been run. The workload also has a sender for each channel, where a real notice has one for all 30.
 
+Two tries at full size on 18 cores, with `--light`, gave no figure. `bench` refused the first, since the host took 13% of the CPU time. In the second, the limit on open files asked for 19 nodes and 25 workers, and the rehearsal ended with a change of members neither saved nor refused.
+We suppose that 44 cold processes overloaded the cores, but did not trace it.
+
 ## The page's download
 
 With these features a first visit came to 1,640 KB, over the 1,600 that `BrowserSpeedTest` allows. The build now packs the files with Brotli, and from the authority's own web server it is 1,366 KB.

@@ -15,6 +15,7 @@ Those included corrections, withdrawals, patients' tags, urgent messages, team c
 | `ad22f749` | 4,714 and 7,306 | A stale `list`, and a patient shown again after a withdrawal |
 | `e465aac2` | 7,642 and 14,747 | The same two |
 | `23e0e72f` | 4,206 and 6,594 | Nothing, although `list` was not yet fixed |
+| `aecabe32`, after the last fix | 3,934 and 6,343 | Nothing |
 
 ## What was checked
 

@@ -119,3 +119,30 @@ Three runs of each at `7709697e`, in turn, at a fifth on an idle 32-core machine
 |---|---|---|---|
 | A store | 313, 196, 231 | 31, 16, 13 | 519, 362, 380 |
 | A gateway | 637, 647, 917 | 101, 89, 144 | 1,087, 1,256, 1,391 |
+
+## The other faults
+
+Three rounds at `1a8807b5`, two clusters at a time on 16 cores each, with `--light --history-cap 2000 --no-rehearsal`.
+**The first round is spoiled,** so each row has only two good runs. The machine waited 6,910 core-seconds for its host in it, against 207 and 2 in the others.
+Two of its runs met our time limit, and three were tens of seconds behind before any fault. Two of those ended with sends, deliveries and 32 or 33 changes of members unfinished. No report shows any other violation.
+
+The first four faults ran `brief-fault.json` or `brief-surge.json` with `--scale 0.08 --nodes 3 --witnesses 3`, and all warn that the generator was measured too: it was 2 to 21 ms late at p99.
+The last two ran `health-system.json --scale 0.008 --sites 12,22,30 --nodes 6 --stores 3 --witnesses 6`.
+
+| Fault | In ms | Spoiled | Second | Third | Target |
+|---|---|---|---|---|---|
+| The leader freezes for 10 s | The worst second's p99 | Unfinished | 442 | 344 | 500 |
+| The leader is slow for 5 s | The same | 40,927 | 426 | 386 | |
+| So is the next, 4 s later | The same | 29,573 | **1,700** | 435 | |
+| | The run's longest send | 44,761 | **1,700** | **2,070** | 1,000 |
+| Witness `w1` stutters for 12 s | The worst second's p99 meanwhile | No report | 70 | 65 | |
+| | The run's longest send | | **280** | **223** | 200 |
+| Twice the peak for 12 s | The worst second's p99 | Unfinished | **290** | 160 | 250 |
+| | The whole surge's p99 | Unfinished | 162 | 97 | |
+| The leader's site is cut off for 40 s | The worst second's p99 | No report | 1,089 | 1,019 | 1,500 |
+| | The slowest change of members | | 2,566 | 3,045 | 5,000 |
+| | The slowest new device | | 2,531 | 2,621 | 5,000 |
+| | The slowest catching up | | 4,135 | 4,252 | 5,000 |
+| The authority's leader is killed, 0.1 s before a device joins | The slowest new device | 4,338 | 1,590 | 1,755 | 5,000 |
+
+The workload's Wi-Fi stalls for up to 300 ms, which may be all that the stuttering witness's longest sends show. With a frozen or slow leader, single deliveries still took 3.2 to 4.4 s. We traced neither those nor the slow leaders' longest sends.

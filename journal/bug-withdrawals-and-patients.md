@@ -15,7 +15,7 @@
 
 The page already refused a withdrawn file. Records keep it, and `audit --files` writes it.
 
-The simulation required that no correction ever loses an extension. It still does for an author who has written no withdrawal, and now requires of everyone that a reader is shown none ending without one.
+The simulation required that no correction ever loses an extension. It still does unless that message may have been withdrawn, and now requires of everyone that a reader is shown none ending without one.
 
 ## The caption that was never sent
 

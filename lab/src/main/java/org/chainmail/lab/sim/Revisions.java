@@ -1,18 +1,20 @@
 package org.chainmail.lab.sim;
 
-import java.util.HashSet;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caution;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Extension;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Version;
 import org.chainmail.device.ConversationHistory;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;
@@ -20,6 +22,7 @@ import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 
@@ -31,8 +34,8 @@ final class Revisions {
   private final World world;
   private final Actions actions;
 
-  /** Who has written a withdrawal, which need not have landed. */
-  private final Set<UserId> withdrawers = new HashSet<>();
+  /** Each author's withdrawals, landed or not, by the first version if that was known. */
+  private final SetMultimap<UserId, Optional<Hash>> withdrawn = HashMultimap.create();
 
   Revisions(World world, Actions actions) {
     this.world = world;
@@ -61,7 +64,7 @@ final class Revisions {
     if (tags && original.isPresent() && own.oneIn(3)) {
       // The checker knows each message by its words, which readers are never shown.
       Content withdrawal = Content.withdrawing(original.get());
-      withdrawers.add(device.user());
+      withdrawn.put(device.user(), firstVersionOf(original.get()));
       actions.send(
           device,
           core,
@@ -99,7 +102,7 @@ final class Revisions {
 
   private void requireCautions(
       SimulatedDevice device, Message message, List<Message> screen, Annotations said) {
-    boolean mayBeUntagged = withdrawers.contains(message.author());
+    boolean mayBeUntagged = mayBeWithdrawn(message);
     for (Message later : screen) {
       if (later.content().flatMap(Content::corrects).filter(it -> it.matches(message)).isPresent()
           && message.content().isPresent()
@@ -125,6 +128,16 @@ final class Revisions {
         device,
         isIncomplete || !isTagged(mayBeUntagged ? said.completed(message) : message),
         "a critical extension is passed over");
+  }
+
+  private boolean mayBeWithdrawn(Message message) {
+    Optional<Hash> first = firstVersionOf(message);
+    return withdrawn.get(message.author()).stream()
+        .anyMatch(other -> other.isEmpty() || first.isEmpty() || other.equals(first));
+  }
+
+  private static Optional<Hash> firstVersionOf(Message message) {
+    return Content.withdrawing(message).version().flatMap(Version::first).map(Citation::hash);
   }
 
   private static boolean saysNothing(Message shown) {

@@ -6,7 +6,6 @@ import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
-import org.chainmail.client.content.Patient;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -129,7 +128,7 @@ final class ChangeCommands {
     Send change(Device device, Conversation conversation) throws Exception {
       await(conversation.catchUp());
       Conversation newest = Successors.onFrom(device, conversation).getLast();
-      return newest.rename(Patient.retitled(newest.summary().get().title(), about.patient()));
+      return newest.tag(about.patient());
     }
   }
 }

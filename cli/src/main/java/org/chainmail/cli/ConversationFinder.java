@@ -14,6 +14,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 
@@ -213,7 +214,7 @@ final class ConversationFinder {
     }
     Conversation conversation = device.conversation(found.id());
     return !caughtUp && found.title().equals(name)
-        ? conversation.requiringTitle(name)
+        ? conversation.requiring(new Condition.Titled(name))
         : conversation;
   }
 
@@ -248,7 +249,7 @@ final class ConversationFinder {
     } catch (ExecutionException _) {
       return Optional.empty(); // The relay no longer has it for this user.
     }
-    return Optional.of(conversation.requiringTitle(last.title()));
+    return Optional.of(conversation.requiring(new Condition.Titled(last.title())));
   }
 
   /** Whether no conversation that the user has taken part in or read has that name. */

@@ -27,7 +27,6 @@ import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Sight;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
@@ -177,10 +176,7 @@ final class PipeCommand extends DeviceAction {
       }
       case "tag" -> {
         Conversation newest = newestPart(device, addresses.existing(request));
-        answerOnceSettled(
-            device,
-            request,
-            newest.rename(Patient.retitled(newest.summary().get().title(), request.about())));
+        answerOnceSettled(device, request, newest.tag(request.about()));
       }
       case "reached" -> pager.showReached(request);
       case "team_call" -> pager.callTeam(request);

@@ -10,11 +10,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Carrier;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.store.StoredEntry;
@@ -44,16 +47,16 @@ public final class Conversation
     implements Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
   private final CoreThread thread;
   private final ConversationId id;
-  private final @Nullable String requiredTitle;
+  private final List<Condition> required;
 
   Conversation(CoreThread thread, ConversationId id) {
-    this(thread, id, null);
+    this(thread, id, List.of());
   }
 
-  private Conversation(CoreThread thread, ConversationId id, @Nullable String requiredTitle) {
+  private Conversation(CoreThread thread, ConversationId id, List<Condition> required) {
     this.thread = thread;
     this.id = id;
-    this.requiredTitle = requiredTitle;
+    this.required = required;
   }
 
   public ConversationId id() {
@@ -77,17 +80,17 @@ public final class Conversation
   }
 
   /**
-   * For a caller that chose this conversation by its title, and could not catch up. What is queued
-   * through the handle that this gives waits until the device has, and is refused if the
-   * conversation then has another title.
+   * What is queued through the handle that this gives goes only while the condition holds, and is
+   * otherwise refused. That is checked as it leaves, once the device has caught up.
    */
-  public Conversation requiringTitle(String title) {
-    return new Conversation(thread, id, title);
+  public Conversation requiring(Condition condition) {
+    return new Conversation(
+        thread, id, Stream.concat(required.stream(), Stream.of(condition)).toList());
   }
 
-  /** Another part of its history, which {@linkplain #requiringTitle requires} the same title. */
+  /** Another part of its history, which {@linkplain #requiring requires} the same. */
   public Conversation part(ConversationId other) {
-    return new Conversation(thread, other, requiredTitle);
+    return new Conversation(thread, other, required);
   }
 
   /** As {@link Device#acknowledge}, for a message of any part of this conversation. */
@@ -199,9 +202,16 @@ public final class Conversation
     return remove(thread.core().signer().certificate().subject());
   }
 
-  /** For an admin. Nobody who was removed before it can read the new title. */
+  /**
+   * For an admin. Nobody who was removed before it can read the new title. It keeps its patient.
+   */
   public Send rename(String title) {
     return issue(SendId.random(), (core, send, watcher) -> core.rename(title, send, watcher));
+  }
+
+  /** For an admin: says which patient the whole conversation is about, if any. */
+  public Send tag(Optional<Patient> patient) {
+    return issue(SendId.random(), (core, send, watcher) -> core.tag(patient, send, watcher));
   }
 
   /** For the records keeper: places or lifts a legal hold, under which nothing can be erased. */
@@ -367,13 +377,8 @@ public final class Conversation
         thread,
         send,
         id,
-        (core, _, watcher) -> {
-          ConversationCore conversation = core.conversation(id);
-          command.run(conversation, send, watcher);
-          if (requiredTitle != null) {
-            conversation.requireTitle(send, requiredTitle);
-          }
-        });
+        (core, _, watcher) ->
+            command.run(core.conversation(id).requiring(required), send, watcher));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.host.NettyHost;
@@ -177,9 +178,15 @@ public final class Device implements AutoCloseable {
                         }));
   }
 
-  /** The user's one chat with a colleague, which is started if there is none. */
+  /**
+   * The user's one chat with a colleague, which is started if there is none. A message through this
+   * handle is refused once that is no longer a chat of the two alone.
+   */
   public CompletableFuture<Conversation> chatWith(UserId colleague) {
-    return thread.ask((core, result) -> core.chatWith(colleague, result.from(this::conversation)));
+    Condition alone = new Condition.ChatWith(colleague);
+    return thread.ask(
+        (core, result) ->
+            core.chatWith(colleague, result.from(id -> conversation(id).requiring(alone))));
   }
 
   /**

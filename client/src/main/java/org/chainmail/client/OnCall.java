@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.people.TeamCall;
@@ -40,11 +41,15 @@ public final class OnCall {
 
   /**
    * The user's one conversation with a role, which is started if there is none. All on its rota can
-   * read it, and its messages call whoever holds the role.
+   * read it, and its messages call whoever holds the role. A message through this handle is refused
+   * once the role has been ended.
    */
   public CompletableFuture<Conversation> writeTo(UserId role) {
+    Condition listed = new Condition.OnCall(role);
     return thread.ask(
-        (core, result) -> core.roles().writeTo(role, result.from(device::conversation)));
+        (core, result) ->
+            core.roles()
+                .writeTo(role, result.from(id -> device.conversation(id).requiring(listed))));
   }
 
   /** That conversation, if this device holds it. Nothing is started. */

@@ -21,7 +21,8 @@ import org.chainmail.client.content.Extension;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
-import org.chainmail.client.store.View;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
@@ -50,14 +51,25 @@ public final class Boards {
     self = device.signer().certificate().subject();
   }
 
-  /** Nobody replies to all, and nobody writes to only one of a board's channels by mistake. */
-  static void requireFit(Payload payload, View channel, UserId author) {
-    if (Board.inTitle(channel.title()).isPresent()
-        && !Content.isRemark(payload)
-        && !(channel.access().isAdmin(author)
-            && Content.in(payload).flatMap(Boards::idIn).isPresent())) {
+  /**
+   * Nobody replies to all, and nobody writes to only one of a board's channels by mistake. A
+   * channel keeps its title, since that is what makes it one.
+   */
+  static boolean fits(Outgoing.Intent intent, ConversationState channel) {
+    return intent instanceof Outgoing.Change
+        || Board.inTitle(channel.view().title()).isEmpty()
+        || (intent instanceof Outgoing.Post post
+            && (Content.isRemark(post.payload())
+                || (channel.view().access().isAdmin(channel.user())
+                    && Content.in(post.payload()).flatMap(Boards::idIn).isPresent())));
+  }
+
+  static void requireFit(Outgoing.Intent intent, ConversationState channel) {
+    if (!fits(intent, channel)) {
       throw new MalformedException(
-          "only notices are posted there, and nobody can reply. Write to a notice's sender instead");
+          intent instanceof Outgoing.Post
+              ? "only notices are posted there, and nobody can reply. Write to a notice's sender instead"
+              : "a channel of notices keeps its title, which is how its audience is found");
     }
   }
 

@@ -24,8 +24,10 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ExpiryRemarks;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
@@ -44,6 +46,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Changes;
+import org.chainmail.device.sending.ComingTitles;
 import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
@@ -64,8 +67,14 @@ public final class ConversationCore {
   private final ConversationId id;
   private final DeviceParts parts;
   private final Steps steps;
+  private final List<Condition> required;
 
   ConversationCore(ConversationId id, DeviceParts parts) {
+    this(id, parts, List.of());
+  }
+
+  private ConversationCore(ConversationId id, DeviceParts parts, List<Condition> required) {
+    this.required = required;
     this.id = id;
     this.parts = parts;
     steps = parts.steps;
@@ -73,6 +82,23 @@ public final class ConversationCore {
 
   public ConversationId id() {
     return id;
+  }
+
+  /** What is queued through the handle that this gives goes only while these hold as well. */
+  public ConversationCore requiring(Condition... conditions) {
+    return requiring(List.of(conditions));
+  }
+
+  public ConversationCore requiring(List<Condition> conditions) {
+    return new ConversationCore(
+        id, parts, Stream.concat(required.stream(), conditions.stream()).distinct().toList());
+  }
+
+  /** Those of a send that is {@link #unsent}. */
+  public List<Condition> conditionsOf(SendId send) {
+    return Optional.ofNullable(parts.store.outgoing(send))
+        .map(Outgoing::conditions)
+        .orElse(List.of());
   }
 
   public ConversationHistory history() {
@@ -124,9 +150,6 @@ public final class ConversationCore {
         isRepeat || options.seen().isPresent()
             ? options.id().map(this::holding).orElseGet(this::active)
             : parts.conversations.get(line().getLast());
-    if (!isRepeat) {
-      Boards.requireFit(payload, conversation.state.view(), parts.user());
-    }
     long shown = conversation.state.shownBeforeStep();
     long seen = Math.max(0, Math.min(options.seen().orElse(shown), shown));
     Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
@@ -140,8 +163,38 @@ public final class ConversationCore {
             Chunks.citedBy(payload, options),
             List.of());
     SendId send = options.id().orElseGet(() -> SendId.random(steps.secrets()));
-    conversation.outbox().enqueue(send, post, options.expiry(), watcher);
+    if (!isRepeat) {
+      Boards.requireFit(post, conversation.state);
+    }
+    conversation.outbox().enqueue(send, post, conditionsFor(post), options.expiry(), watcher);
     return send;
+  }
+
+  /**
+   * A message that names no patient is read as being about its conversation's, so it must not land
+   * under another than its author knew of.
+   */
+  private List<Condition> conditionsFor(Outgoing.Post post) {
+    String title = titleAsMeant();
+    Optional<Patient> patient = Patient.inTitle(title);
+    boolean knowsOfNone =
+        !title.isEmpty()
+            && parts.readiness.hasCaughtUp()
+            && !post.skipped().contains(0)
+            && newestState().view().access().role().isEmpty();
+    boolean goesByTitle =
+        (patient.isPresent() || knowsOfNone)
+            && required.stream().noneMatch(Condition.About.class::isInstance)
+            && Content.in(post.payload())
+                .filter(
+                    it -> it.isRemark() || it.corrects().isPresent() || it.patient().isPresent())
+                .isEmpty();
+    return goesByTitle ? requiring(new Condition.About(patient)).required : required;
+  }
+
+  /** With any change that waits in the outbox. Empty if the device cannot read it. */
+  private String titleAsMeant() {
+    return new ComingTitles(parts.store).in(line()).orElseGet(() -> newestState().view().title());
   }
 
   /**
@@ -232,22 +285,43 @@ public final class ConversationCore {
     parts.background.courier().whenCarriedOut(id, result);
   }
 
-  /** For an admin. Only members from now on can read the new title. */
+  /** For an admin. Only members from now on can read the new title. It keeps its patient. */
   public void rename(String title, SendId send, SendWatcher watcher) {
-    NewConversation.requireTitle(title);
-    if (title.isBlank()) {
+    Optional<Patient> patient = Patient.inTitle(titleAsMeant());
+    String name =
+        patient
+            .map(it -> title.replace(" " + it.label(), "").replace(it.label(), "").strip())
+            .orElse(title);
+    if (name.isBlank()) {
       throw new MalformedException("a new title cannot be blank");
     }
-    enqueue(new Outgoing.Retitle(title), send, watcher);
+    if (Patient.inTitle(name).isPresent()) {
+      throw new MalformedException("a new title cannot change the patient: tag the conversation");
+    }
+    requiring(new Condition.About(patient)).retitle(Patient.retitled(name, patient), send, watcher);
+  }
+
+  /** For an admin: says which patient it is about, if any. It keeps the rest of its title. */
+  public void tag(Optional<Patient> patient, SendId send, SendWatcher watcher) {
+    String title = titleAsMeant();
+    requiring(new Condition.Titled(title)).retitle(Patient.retitled(title, patient), send, watcher);
+  }
+
+  private void retitle(String title, SendId send, SendWatcher watcher) {
+    NewConversation.requireTitle(title);
+    Outgoing.Retitle retitle = new Outgoing.Retitle(title);
+    Boards.requireFit(retitle, newestState());
+    enqueue(retitle, send, watcher);
+    new ComingTitles(parts.store).add(send);
   }
 
   private void enqueue(Outgoing.Intent intent, SendId send, SendWatcher watcher) {
-    active().outbox().enqueue(send, intent, SendOptions.DEFAULT.expiry(), watcher);
-  }
-
-  /** The send, which was queued in this step, goes only if the conversation has that title. */
-  public void requireTitle(SendId send, String title) {
-    holding(send).outbox().requireTitle(send, title);
+    // The others say whom a message is for, and must not keep anyone from leaving.
+    List<Condition> ofTitle =
+        required.stream()
+            .filter(it -> it instanceof Condition.Titled || it instanceof Condition.About)
+            .toList();
+    active().outbox().enqueue(send, intent, ofTitle, SendOptions.DEFAULT.expiry(), watcher);
   }
 
   public void cancel(SendId send) {

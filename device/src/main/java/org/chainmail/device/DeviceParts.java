@@ -41,6 +41,7 @@ import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.link.Requests;
+import org.chainmail.device.sending.NotedTitles;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
 import org.chainmail.device.sending.SendingServices;
@@ -170,7 +171,8 @@ final class DeviceParts {
             clock,
             new KeyWrapper(steps, revocations, clock, decrees),
             background,
-            warrants);
+            warrants,
+            new ConditionJudge(this));
     spareKeys =
         new SpareKeys(
             setup.signer(),
@@ -249,6 +251,7 @@ final class DeviceParts {
     directory.onRevocations();
     spareKeys.start();
 
+    NotedTitles.moveIntoSends(store);
     OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees);
     others.adoptSendsLeft();
     background.start();

@@ -13,6 +13,8 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -60,8 +62,7 @@ class SetbacksTest {
       ward.settle();
     }
     String title = nurse.call(core -> core.conversation(id).summary().orElseThrow().title());
-    SendId insulin = nurse.send(id, "insulin");
-    nurse.step(() -> nurse.core.conversation(id).requireTitle(insulin, title));
+    SendId insulin = nurse.send(id, Content.of("insulin"), new Condition.Titled(title));
 
     nurse.reachable = true;
     ward.pass(Duration.ofMinutes(1));

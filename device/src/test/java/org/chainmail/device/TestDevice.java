@@ -17,6 +17,8 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -83,6 +85,14 @@ final class TestDevice implements DeviceListener {
 
   SendId send(ConversationId id, String text, SendOptions options) {
     return call(it -> it.conversation(id).send(Payload.ofText(text), options, SendWatcher.NONE));
+  }
+
+  SendId send(ConversationId id, Content content, Condition... conditions) {
+    return call(
+        it ->
+            it.conversation(id)
+                .requiring(conditions)
+                .send(content.toPayload(), SendOptions.DEFAULT, SendWatcher.NONE));
   }
 
   Summary summary(ConversationId id) {

@@ -1,7 +1,6 @@
 package org.chainmail.page;
 
 import java.util.List;
-import org.chainmail.client.content.Patient;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
@@ -54,9 +53,10 @@ record ConversationRoutes(Session session, Presenter presenter, OnScreen onScree
 
   private void tag(ConversationCore conversation, Call call) {
     session.requireOnline();
-    String title =
-        Patient.retitled(Routes.summaryOf(conversation).title(), call.request().json().patient());
-    conversation.rename(title, session.device().newSendId(), call.untilSaved(_ -> call.done()));
+    conversation.tag(
+        call.request().json().patient(),
+        session.device().newSendId(),
+        call.untilSaved(_ -> call.done()));
   }
 
   private void remove(ConversationCore conversation, Call call) {

@@ -52,10 +52,16 @@ public record Patient(String name, String number) {
                         title.substring(comma + 1, title.length() - 1))));
   }
 
+  /** What is left of a title without its patient. */
+  public static String titleWithout(String title) {
+    return inTitle(title).isEmpty()
+        ? title
+        : title.substring(0, title.lastIndexOf(OPENING)).strip();
+  }
+
   /** The title with this patient, or with none, in place of any that it has. */
   public static String retitled(String title, Optional<Patient> patient) {
-    String bare =
-        inTitle(title).isEmpty() ? title : title.substring(0, title.lastIndexOf(OPENING)).strip();
+    String bare = titleWithout(title);
     if (bare.isEmpty()) {
       throw new MalformedException("only a conversation that has a name can be about one patient");
     }
@@ -68,21 +74,20 @@ public record Patient(String name, String number) {
   }
 
   Extension toExtension() {
-    return Extension.of(
-            EXTENSION, new Encoder().blob(Payload.utf8(name)).blob(Payload.utf8(number)).toBytes())
-        .asLasting()
-        .asCritical();
+    return Extension.of(EXTENSION, write(new Encoder()).toBytes()).asLasting().asCritical();
   }
 
   static Optional<Patient> in(Extension extension) {
     return MalformedException.orEmpty(
-        () ->
-            Optional.of(
-                Decoder.whole(
-                    extension.data().toByteArray(),
-                    EXTENSION,
-                    in ->
-                        new Patient(new String(in.blob(), UTF_8), new String(in.blob(), UTF_8)))));
+        () -> Optional.of(Decoder.whole(extension.data().toByteArray(), EXTENSION, Patient::read)));
+  }
+
+  Encoder write(Encoder out) {
+    return out.blob(Payload.utf8(name)).blob(Payload.utf8(number));
+  }
+
+  static Patient read(Decoder in) {
+    return new Patient(new String(in.blob(), UTF_8), new String(in.blob(), UTF_8));
   }
 
   /** Leaves both out, so that logs cannot leak them. */

@@ -8,6 +8,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Condition;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param exposed whether a signature on it may have left the device
  * @param stopReason why the device has stopped trying, if it has
+ * @param conditions what must still hold when it leaves
  */
 public record Outgoing(
     SendId id,
@@ -27,7 +29,29 @@ public record Outgoing(
     long expiresAtMillis,
     boolean exposed,
     @Nullable Refusal stopReason,
-    Outcome outcome) {
+    Outcome outcome,
+    List<Condition> conditions) {
+
+  public Outgoing(
+      SendId id,
+      ConversationId conversation,
+      Intent intent,
+      long writtenAtMillis,
+      long expiresAtMillis,
+      boolean exposed,
+      @Nullable Refusal stopReason,
+      Outcome outcome) {
+    this(
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome,
+        List.of());
+  }
 
   public sealed interface Intent {}
 
@@ -114,12 +138,34 @@ public record Outgoing(
         expiresAtMillis,
         exposed,
         stopReason,
-        outcome);
+        outcome,
+        conditions);
+  }
+
+  public Outgoing requiring(List<Condition> conditions) {
+    return new Outgoing(
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome,
+        conditions);
   }
 
   public Outgoing asExposed() {
     return new Outgoing(
-        id, conversation, intent, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        true,
+        stopReason,
+        outcome,
+        conditions);
   }
 
   /** For a message that is about to leave in one more body. */
@@ -128,16 +174,40 @@ public record Outgoing(
     Post sealed =
         post.withBodies(ImmutableList.<Hash>builder().addAll(post.bodies).add(body).build());
     return new Outgoing(
-        id, conversation, sealed, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
+        id,
+        conversation,
+        sealed,
+        writtenAtMillis,
+        expiresAtMillis,
+        true,
+        stopReason,
+        outcome,
+        conditions);
   }
 
   public Outgoing stoppedFor(@Nullable Refusal stopReason) {
     return new Outgoing(
-        id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, stopReason, outcome);
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome,
+        conditions);
   }
 
   public Outgoing settled(Outcome outcome) {
     return new Outgoing(
-        id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, stopReason, outcome);
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome,
+        conditions);
   }
 }

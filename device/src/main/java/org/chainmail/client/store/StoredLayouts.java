@@ -10,6 +10,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Condition;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -139,6 +140,10 @@ public final class StoredLayouts {
           saved.receipt().write(out.u8(1).u64(saved.index()).hash(saved.hash()));
       case Outcome.Refused(Refusal reason) -> out.u8(2).name(reason.name());
     }
+    // They can name a patient, and a saved send needs them no more.
+    if (!send.conditions().isEmpty() && !(send.outcome() instanceof Outcome.Saved)) {
+      out.list(send.conditions(), Condition::write);
+    }
     return out.toBytes();
   }
 
@@ -156,7 +161,8 @@ public final class StoredLayouts {
                     in.u64(),
                     in.bool(),
                     in.bool() ? Refusal.valueOf(in.name()) : null,
-                    outcome(in)));
+                    outcome(in),
+                    in.hasMore() ? in.list(Condition::read) : List.of()));
     return send.intent().equals(NOTHING_KEPT) ? send.settled(Outcome.UNKNOWN) : send;
   }
 

@@ -34,6 +34,11 @@ final class Flight {
   private final RunWindow window;
   private final SendOutcomes outcomes;
   private final Arming arming;
+  private final ConditionCheck conditions;
+
+  /** The head for which the run is to be signed, once its conditions are known to hold there. */
+  private @Nullable Head awaited;
+
   private @Nullable Append signed;
   private Head signedAfter = Head.NONE;
   private long firstTriedAfter;
@@ -58,7 +63,9 @@ final class Flight {
       Task task,
       Gap gap,
       SendOutcomes outcomes,
-      RunWindow window) {
+      RunWindow window,
+      ConditionCheck conditions) {
+    this.conditions = conditions;
     this.run = run;
     this.state = state;
     this.task = task;
@@ -88,6 +95,8 @@ final class Flight {
       // An offer that is still ahead of the chain may still stand.
       transmit(signedAfter.index() > head.index() ? signedAfter : head);
       setbacks++;
+    } else if (awaited != null) {
+      transmit(awaited.index() > state.view().head().index() ? awaited : state.view().head());
     } else if (hasJustLost()) {
       // The offer is on its way, and most often names this very head.
       transmit(state.view().head(), true);
@@ -263,11 +272,27 @@ final class Flight {
         || state.view().chain().access().members().size() >= Limits.HURRIED_MEMBERS;
   }
 
+  /** An offered head may never come to exist, so the run then tries for the verified one. */
+  private void await(Head previous) {
+    long now = state.steps().nowMillis();
+    if (awaited == null || now >= dueMillis) {
+      dueMillis = now + patienceMillis(0);
+    }
+    awaited = previous;
+    unanswered = false;
+    window.onEnded(state.id(), now);
+  }
+
   private void transmit(Head previous) {
     transmit(previous, false);
   }
 
   private void transmit(Head previous, boolean beforeOffer) {
+    if ((signed == null || !previous.equals(signedAfter)) && !conditions.maySign(run, previous)) {
+      await(previous);
+      return;
+    }
+    awaited = null;
     unprompted = beforeOffer;
     if (transmissions == 0) {
       firstTriedAfter = previous.index();

@@ -10,19 +10,19 @@ import org.chainmail.device.chain.Gap;
 final class NextSends {
   private final ConversationState state;
   private final Gap gap;
-  private final TitleCheck titles;
+  private final ConditionCheck conditions;
   private final Outbox.Events events;
   private final SendingServices services;
 
   NextSends(
       ConversationState state,
       Gap gap,
-      TitleCheck titles,
+      ConditionCheck conditions,
       Outbox.Events events,
       SendingServices services) {
     this.state = state;
     this.gap = gap;
-    this.titles = titles;
+    this.conditions = conditions;
     this.events = events;
     this.services = services;
   }
@@ -33,7 +33,6 @@ final class NextSends {
   boolean mayBeSealed(List<Outgoing> sends, Diversion diversion) {
     return gap.maySeal()
         && !diversion.awaitsOlderSends()
-        && !titles.holdsUp(sends)
         && !gap.isClosed() // A send that left for a closed shard could never move to the successor.
         && events.isFoundingWitnessed()
         && isListFreshFor(inTurn(sends))
@@ -41,7 +40,7 @@ final class NextSends {
   }
 
   List<Outgoing> readyAmong(List<Outgoing> sends) {
-    return untilMissingFile(inTurn(sends));
+    return untilMissingFile(conditions.readyAmong(inTurn(sends)));
   }
 
   static boolean hasFile(Outgoing send) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
@@ -67,7 +68,7 @@ public final class Outbox {
   private final Task task;
   private final SendOutcomes outcomes;
   private final PendingFounding founding;
-  private final TitleCheck titles;
+  private final ConditionCheck conditions;
   private final OutsiderCheck outsider;
   private final Lapses lapses;
   private final NextSends next;
@@ -100,10 +101,10 @@ public final class Outbox {
     task = state.task(this::flush);
     outcomes = new SendOutcomes(state, task, events, services);
     founding = new PendingFounding(state, task, outcomes, this::endFlight);
-    titles = new TitleCheck(state, gap, task, outcomes);
+    conditions = new ConditionCheck(state, gap, task, outcomes, services.judge(), this::reviewSoon);
     outsider = new OutsiderCheck(state, gap, task, outcomes, events);
     lapses = new Lapses(state, task, outcomes);
-    next = new NextSends(state, gap, titles, events, services);
+    next = new NextSends(state, gap, conditions, events, services);
     newReaders = new NewReaders(state, keys, events);
   }
 
@@ -188,7 +189,16 @@ public final class Outbox {
 
   /** It leaves when this step's events are all in, so that sends that came together share a run. */
   public void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
-    outcomes.enqueue(id, intent, expiry, watcher);
+    enqueue(id, intent, List.of(), expiry, watcher);
+  }
+
+  public void enqueue(
+      SendId id,
+      Outgoing.Intent intent,
+      List<Condition> required,
+      Duration expiry,
+      SendWatcher watcher) {
+    outcomes.enqueue(id, intent, required, expiry, watcher);
     task.soon();
     lapses.expectIn(expiry);
   }
@@ -215,6 +225,7 @@ public final class Outbox {
 
   public void repeat() {
     if (flight != null) {
+      conditions.onReconnected();
       flight.repeat();
       task.soon();
     }
@@ -414,9 +425,9 @@ public final class Outbox {
     }
   }
 
-  /** The send, which was queued in this step, goes only if the conversation has that title. */
-  public void requireTitle(SendId id, String title) {
-    titles.require(id, title);
+  private void reviewSoon() {
+    mustReview = true;
+    task.soon();
   }
 
   private boolean carriesOnlyLiveSends(Run run) {
@@ -441,7 +452,7 @@ public final class Outbox {
           run.firstSeq() > launchedSeq && run.sends.stream().noneMatch(Outgoing::exposed);
       launchedSeq = run.firstSeq();
       newReaders.onLaunched(run);
-      flight = new Flight(run, state, task, gap, outcomes, window);
+      flight = new Flight(run, state, task, gap, outcomes, window, conditions);
     }
   }
 }

@@ -20,6 +20,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
@@ -119,7 +120,12 @@ final class SendOutcomes {
     tickets.get(send).forEach(ticket -> ticket.watcher.onSigned());
   }
 
-  void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
+  void enqueue(
+      SendId id,
+      Outgoing.Intent intent,
+      List<Condition> conditions,
+      Duration expiry,
+      SendWatcher watcher) {
     Outgoing send = store.outgoing(id);
     if (send != null && !send.conversation().equals(state.id())) {
       String why = "send " + id + " belongs to another conversation";
@@ -137,7 +143,15 @@ final class SendOutcomes {
     long now = state.steps().wallMillis();
     send =
         new Outgoing(
-            id, state.id(), intent, now, now + expiry.toMillis(), false, null, Outcome.PENDING);
+            id,
+            state.id(),
+            intent,
+            now,
+            now + expiry.toMillis(),
+            false,
+            null,
+            Outcome.PENDING,
+            conditions);
     store.put(send);
 
     state.markChanged();
@@ -488,7 +502,8 @@ final class SendOutcomes {
             send.expiresAtMillis(),
             false,
             send.stopReason(),
-            Outcome.PENDING);
+            Outcome.PENDING,
+            send.conditions());
     store.forget(send.id());
     store.put(moved);
     for (Ticket ticket : tickets.removeAll(send.id())) {

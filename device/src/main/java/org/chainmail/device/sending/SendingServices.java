@@ -17,4 +17,5 @@ public record SendingServices(
     AuthorityClock clock,
     KeyWrapper wrapper,
     Wakes.Duties onPosted,
-    Warrants warrants) {}
+    Warrants warrants,
+    ConditionCheck.Judge judge) {}

@@ -7,9 +7,8 @@ import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
-import org.chainmail.client.SendId;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
-import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
@@ -100,11 +99,10 @@ class AddressedByTitleTest extends RestorableWard {
           }
         };
     nurse.run(
-        it -> {
-          ConversationCore conversation = it.conversation(ward);
-          SendId send = conversation.send(Payload.ofText("insulin"), PATIENT, watcher);
-          conversation.requireTitle(send, "Ward 7");
-        });
+        it ->
+            it.conversation(ward)
+                .requiring(new Condition.Titled("Ward 7"))
+                .send(Payload.ofText("insulin"), PATIENT, watcher));
     settle();
   }
 

@@ -1,0 +1,80 @@
+package org.chainmail.client.content;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+
+/**
+ * What a send's author took for granted. It is stored with the send, and checked against the
+ * verified chain each time that the send is signed. If it no longer holds, the send is refused.
+ */
+public sealed interface Condition {
+  /** The conversation has this title. */
+  record Titled(String title) implements Condition {}
+
+  /** The conversation is about this patient, or about none. */
+  record About(Optional<Patient> patient) implements Condition {}
+
+  /** It is the one-to-one chat with this colleague, who is still in it. */
+  record ChatWith(UserId colleague) implements Condition {}
+
+  /** The role has not been ended. */
+  record OnCall(UserId role) implements Condition {}
+
+  /** See {@link #standing}. */
+  record Stands(Place place, Hash version, List<SendId> alsoSeen) implements Condition {}
+
+  /**
+   * This version of a message still stands, or else one of those that were still unsent when the
+   * author saw them.
+   */
+  static Condition standing(Message version, List<SendId> alsoSeen) {
+    return new Stands(Place.of(version), version.hash(), List.copyOf(alsoSeen));
+  }
+
+  /** Why a send is refused if this does not hold. */
+  default Refusal otherwise() {
+    return switch (this) {
+      case Titled _ -> Refusal.RENAMED;
+      case About _ -> Refusal.PATIENT_CHANGED;
+      case ChatWith _ -> Refusal.NO_LONGER_PRIVATE;
+      case OnCall _ -> Refusal.ROLE_ENDED;
+      case Stands _ -> Refusal.CORRECTED_SINCE;
+    };
+  }
+
+  default Encoder write(Encoder out) {
+    return switch (this) {
+      case Titled(String title) -> out.u8(0).blob(Payload.utf8(title));
+      case About(Optional<Patient> patient) -> out.u8(1).optional(patient, Patient::write);
+      case ChatWith(UserId colleague) -> out.u8(2).name(colleague.name());
+      case OnCall(UserId role) -> out.u8(3).name(role.name());
+      case Stands(Place place, Hash version, List<SendId> alsoSeen) -> {
+        place.write(out.u8(4));
+        yield out.hash(version).list(alsoSeen, SendId::write);
+      }
+    };
+  }
+
+  static Condition read(Decoder in) {
+    return switch (in.u8()) {
+      case 0 -> new Titled(new String(in.blob(), UTF_8));
+      case 1 -> new About(in.optional(Patient::read));
+      case 2 -> new ChatWith(UserId.read(in));
+      case 3 -> new OnCall(UserId.read(in));
+      case 4 ->
+          new Stands(
+              Place.read(in), in.hash(), in.list(id -> SendId.startOf(id.raw(SendId.BYTES))));
+      default -> throw in.malformed("has an unknown condition");
+    };
+  }
+}

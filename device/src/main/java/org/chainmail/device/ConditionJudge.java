@@ -1,0 +1,83 @@
+package org.chainmail.device;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.chainmail.client.Letter;
+import org.chainmail.client.Message;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.Partners;
+import org.chainmail.device.keys.Titles;
+import org.chainmail.device.sending.ConditionCheck;
+import org.chainmail.device.sending.ConditionCheck.Verdict;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.UserId;
+
+/** Says whether a send's conditions hold, by what the device has verified. */
+record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
+  @Override
+  public Verdict judge(Outgoing send, ConversationState state) {
+    for (Condition condition : send.conditions()) {
+      Verdict verdict =
+          holds(condition, state)
+              .map(holds -> Verdict.of(holds, condition.otherwise()))
+              .orElse(Verdict.WAITS);
+      if (!verdict.goes()) {
+        return verdict;
+      }
+    }
+    return Verdict.of(Boards.fits(send.intent(), state), Refusal.NOTICES_ONLY);
+  }
+
+  /** Empty while the device cannot tell. */
+  private Optional<Boolean> holds(Condition condition, ConversationState state) {
+    return switch (condition) {
+      case Condition.Titled(String title) -> ofTitle(state, title::equals);
+      case Condition.About(Optional<Patient> patient) ->
+          ofTitle(state, title -> Patient.inTitle(title).equals(patient));
+      case Condition.ChatWith(UserId colleague) ->
+          Titles.isInDoubt(state)
+              ? Optional.empty()
+              : Optional.of(
+                  state.view().access().isMember(colleague)
+                      && Partners.evenIfLocked(state).equals(Optional.of(colleague)));
+      case Condition.OnCall(UserId role) ->
+          Optional.of(
+              parts.decrees.rota(role).isEmpty()
+                  || parts.decrees.duty(role).filter(Duty::hasEnded).isEmpty());
+      case Condition.Stands base ->
+          state.view().shown() < state.view().head().index() ? Optional.empty() : stands(base);
+    };
+  }
+
+  private static Optional<Boolean> ofTitle(ConversationState state, Predicate<String> test) {
+    String title = state.view().title();
+    return title.isEmpty() && Titles.isLocked(state)
+        ? Optional.empty()
+        : Optional.of(test.test(title));
+  }
+
+  private Optional<Boolean> stands(Condition.Stands base) {
+    ConversationHistory part = new ConversationHistory(base.place().part(), parts);
+    long index = base.place().index();
+    Summary summary = part.summary();
+    if (index > summary.shown() || part.tryBetween(index, index).isEmpty()) {
+      return Optional.empty();
+    }
+    Message version =
+        part.messageAt(index).filter(it -> it.hash().equals(base.version())).orElse(null);
+    return Optional.of(
+        version != null
+            && new ConversationReading(parts.user(), part)
+                .annotationsSince(index, summary)
+                .successorOf(version)
+                .map(
+                    it -> it.letter().map(Letter::id).filter(base.alsoSeen()::contains).isPresent())
+                .orElse(true));
+  }
+}

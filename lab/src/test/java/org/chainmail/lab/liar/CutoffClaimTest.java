@@ -65,12 +65,12 @@ class CutoffClaimTest extends Story {
     Forger thief = new Forger(hospital.credentialsOf(alice));
     Forger mallory = new Forger(hospital.enrol("mallory", "mallory"));
     Revocation revocation = revokeAndTell(bob);
-    relay.show(thief.post(relay.trunk(ward), Forger.seating(mallory.user(), false)));
+    relay.extend(ward, trunk -> thief.post(trunk, Forger.seating(mallory.user(), false)));
     eventually().until(() -> summary(bob).unconfirmed().contains(mallory.user()));
     long first = say(bob, "after the theft").index();
 
     Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(9, 9, 0)));
-    relay.show(mallory.post(relay.trunk(ward), claim));
+    relay.extend(ward, trunk -> mallory.post(trunk, claim));
     eventually().until(() -> summary(bob).head().index() > first);
     long second = say(bob, "again").index();
 

@@ -12,7 +12,7 @@ class HaltedConversationTest extends Story {
   @Test
   void anAdminContinuesItInASuccessor() {
     Forger member = new Forger(hospital.credentialsOf(bob));
-    relay.show(member.post(relay.trunk(ward), new Control.Erase(1)));
+    relay.extend(ward, trunk -> member.post(trunk, new Control.Erase(1)));
     awaitState(Status.State.BROKEN_LINK, alice, bob);
 
     eventually().until(() -> status(alice).missing().isPresent() || status(alice).isStopped());

@@ -23,7 +23,7 @@ class HeirAfterTheftTest extends Story {
     alice.close();
     hospital.authority().revoke(ousted, thief.device().id());
     eventually().until(() -> get(bob.audit()).revoked().test(thief.device().id()));
-    relay.show(thief.post(relay.trunk(ward), new Control.Members(List.of(ousted), List.of())));
+    relay.extend(ward, trunk -> thief.post(trunk, new Control.Members(List.of(ousted), List.of())));
     eventually().until(() -> summary(bob).isAdmin(bob.user()));
   }
 

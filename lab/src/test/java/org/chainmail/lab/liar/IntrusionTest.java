@@ -31,7 +31,7 @@ class IntrusionTest extends Story {
   @Test
   void addingAReaderIsABrokenLink() throws IOException {
     Device mallory = hospital.device("mallory");
-    relay.show(signedBy(mallory, relay.trunk(ward), seating(mallory)));
+    relay.extend(ward, trunk -> signedBy(mallory, trunk, seating(mallory)));
 
     awaitState(Status.State.BROKEN_LINK, alice, bob);
     assertThat(summary(alice).members()).doesNotContainKey(mallory.user());
@@ -41,7 +41,7 @@ class IntrusionTest extends Story {
   @Test
   void addingAReaderWithAPlainMembersHelpIsABrokenLink() throws IOException {
     Device mallory = hospital.device("mallory");
-    relay.show(signedBy(bob, relay.trunk(ward), seating(mallory)));
+    relay.extend(ward, trunk -> signedBy(bob, trunk, seating(mallory)));
 
     awaitState(Status.State.BROKEN_LINK, alice);
     assertThat(wrappedFor(mallory.certificate())).isEmpty();

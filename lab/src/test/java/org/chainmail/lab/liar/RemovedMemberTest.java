@@ -50,12 +50,14 @@ class RemovedMemberTest extends Story {
 
   @Test
   void aRosterOfVersionOneThatLeavesOutHerRemovalGetsNothingSent() {
-    relay.show(founder.postUnlinked(relay.trunk(ward), seating(eve.user(), false)));
+    relay.extend(ward, trunk -> founder.postUnlinked(trunk, seating(eve.user(), false)));
     Access withEve = relay.trunk(ward).state().access();
-    relay.show(
-        founder.postUnlinked(
-            relay.trunk(ward),
-            new Control.Members(List.of(eve.user()), List.of(new Control.Seat(CAROL, false)))));
+    relay.extend(
+        ward,
+        trunk ->
+            founder.postUnlinked(
+                trunk,
+                new Control.Members(List.of(eve.user()), List.of(new Control.Seat(CAROL, false)))));
     eventually().until(() -> summary(bob).members().containsKey(CAROL));
     Hash secret = epochOf(say(bob, "after the removal").index());
     Branch forged = relay.trunk(ward).withFalseState(_ -> withEve.after(seating(CAROL, false), 3));
@@ -162,7 +164,7 @@ class RemovedMemberTest extends Story {
     Credentials tablet = hospital.enrol("alice", "alice");
     EpochKey key = EpochKey.generate(Entropy.SOURCE);
     relay.store(ward, Forger.wrap(ward, key, tablet.signer().certificate()));
-    relay.show(member.openEpoch(relay.trunk(ward), key, "Ward 9", held));
+    relay.extend(ward, trunk -> member.openEpoch(trunk, key, "Ward 9", held));
 
     Device joiner = hospital.device(tablet, it -> it);
 

@@ -35,7 +35,7 @@ class StolenDeviceTest extends Story {
   @Test
   void anOrderAfterTheRevocationIsDisownedOnEveryDeviceAndOneBeforeItStands() throws IOException {
     revokeAndTell(bob);
-    relay.show(thief.say(relay.trunk(ward), stolenKey, "give dose"));
+    relay.extend(ward, trunk -> thief.say(trunk, stolenKey, "give dose"));
     awaitTexts(bob, "give dose");
     assertThat(disowned(bob)).containsExactly("give dose");
 
@@ -49,7 +49,7 @@ class StolenDeviceTest extends Story {
   @Test
   void whoeverItSeatsGetsNoKeyUntilAnAdminConfirmsThem() throws IOException {
     revokeAndTell(bob);
-    relay.show(thief.post(relay.trunk(ward), Forger.seating(mallory.user(), true)));
+    relay.extend(ward, trunk -> thief.post(trunk, Forger.seating(mallory.user(), true)));
     awaitUnconfirmed(bob, mallory.user());
     Hash epoch = epochOf(say(bob, "after the theft").index());
     Device tablet = hospital.device("alice");
@@ -123,8 +123,10 @@ class StolenDeviceTest extends Story {
 
     EpochKey hers = EpochKey.generate(Entropy.SOURCE);
     relay.store(ward, Forger.wrap(ward, hers, bob.certificate()));
-    branch = mallory.openEpoch(relay.trunk(ward), hers, "", List.of());
-    relay.show(mallory.say(branch, hers, "give dose"));
+    // Bob is opening an epoch of his own just now.
+    relay.extend(
+        ward,
+        trunk -> mallory.say(mallory.openEpoch(trunk, hers, "", List.of()), hers, "give dose"));
     awaitTexts(bob, "give dose");
 
     Hash epoch = epochOf(say(bob, "after the theft").index());

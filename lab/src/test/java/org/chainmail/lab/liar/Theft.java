@@ -39,7 +39,7 @@ public final class Theft {
 
   /** In one step, since the first of them has the colleague cut the device off. */
   public void sayAndAdmit(String text, UserId accomplice) {
-    relay.show(
-        thief.post(thief.say(relay.trunk(ward), key, text), Forger.seating(accomplice, false)));
+    relay.extend(
+        ward, trunk -> thief.post(thief.say(trunk, key, text), Forger.seating(accomplice, false)));
   }
 }

@@ -25,7 +25,7 @@ class UnlinkedPastTest extends Story {
     for (Device device : List.of(alice, bob)) {
       eventually().until(() -> get(device.audit()).revoked().test(thief.device().id()));
     }
-    relay.show(thief.postUnlinked(relay.trunk(ward), Forger.seating(mallory.user(), false)));
+    relay.extend(ward, trunk -> thief.postUnlinked(trunk, Forger.seating(mallory.user(), false)));
     eventually().until(() -> summary(bob).unconfirmed().contains(mallory.user()));
     fillPastTwoCheckpoints(alice);
     long index = say(alice, "after the theft").index();

@@ -14,21 +14,20 @@ import java.util.spi.ToolProvider;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A browser that an earlier release made a device, as fixtures/record-browser left it. */
 class BrowserUpgradeTest extends BrowserTest {
-  /** The browser's storage belongs to the page's address. No other test uses these ports. */
-  private static final int RECORDED_FIRST_PORT = 15_480;
-
   private static final int PORTS = 15;
 
+  /** The browser's storage belongs to the page's address. No other test uses these ports. */
   @ParameterizedTest
-  @ValueSource(strings = "0.3.0")
-  void itUpdatesAndHasItsHistoryFileUnsentMessageAndDraft(String release) throws IOException {
+  @CsvSource({"0.3.0, 15480", "0.5.0, 12860"})
+  void itUpdatesAndHasItsHistoryFileUnsentMessageAndDraft(String release, int firstPort)
+      throws IOException {
     unpack("src/test/fixtures/browser/%s.zip".formatted(release));
     URI page = URI.create(Files.readString(dir.resolve("page")).strip());
-    await().atMost(Chromium.PATIENCE).until(() -> Ports.areFree(RECORDED_FIRST_PORT, PORTS));
+    await().atMost(Chromium.PATIENCE).until(() -> Ports.areFree(firstPort, PORTS));
     try (LocalCluster cluster = LocalCluster.open(dir.resolve("cluster"));
         Network network = new Network();
         BrowserContext context = chromium().launch(dir.resolve("profile"), network)) {

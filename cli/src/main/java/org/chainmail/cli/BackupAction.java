@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.OffsetDateTime;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ abstract class BackupAction extends Action {
       names = "--before",
       paramLabel = "TIME",
       description = "Leave out what was backed up later, as in 2027-01-31T02:00+01:00.")
-  @Nullable OffsetDateTime before;
+  @Nullable Instant before;
 
   @Option(
       names = "--newest",
@@ -52,7 +52,7 @@ abstract class BackupAction extends Action {
 
   @Override
   public final Integer call() throws IOException {
-    long beforeMillis = before == null ? Long.MAX_VALUE : before.toInstant().toEpochMilli();
+    long beforeMillis = before == null ? Long.MAX_VALUE : before.toEpochMilli();
     try (Bucket bucket = address().open()) {
       return run(new StoredBackup(bucket, new StoredBackup.Choice(beforeMillis, newest)));
     }

@@ -122,25 +122,12 @@ public final class Main {
     if (DeviceAction.class.isAssignableFrom(commands.getFirst())) {
       Preload.start();
     }
-    boolean takesFreeText = commands.equals(List.of(SendCommand.class));
-    CommandLine line = new CommandLine(new Main());
-    commands.forEach(line::addSubcommand);
-    line.registerConverter(UserId.class, Converters::user)
-        .registerConverter(Instant.class, Converters::moment)
-        .registerConverter(Path.class, Converters::path)
-        .registerConverter(BucketAddress.class, Converters::bucket)
-        .registerConverter(Duration.class, Converters::seconds)
-        .registerConverter(HostAndPort.class, Converters::address)
-        .setExpandAtFiles(false) // "@bob" is a message, and not a file of arguments.
-        .setPosixClusteredShortOptionsAllowed(false) // Nor is "-hold the dose" a call for help.
-        .setUnmatchedOptionsArePositionalParams(takesFreeText)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setColorScheme(CommandLine.Help.defaultColorScheme(Ansi.OFF))
-        .setUsageHelpWidth(100)
-        .setOut(out)
-        .setErr(err)
-        .setParameterExceptionHandler((mistake, _) -> FailureReporter.usage(mistake, err))
-        .setExecutionExceptionHandler((failure, _, _) -> FailureReporter.report(failure, err));
+    CommandLine line =
+        parser(commands)
+            .setOut(out)
+            .setErr(err)
+            .setParameterExceptionHandler((mistake, _) -> FailureReporter.usage(mistake, err))
+            .setExecutionExceptionHandler((failure, _, _) -> FailureReporter.report(failure, err));
     try {
       int status = line.execute(args);
       if (!out.checkError()) {
@@ -155,8 +142,26 @@ public final class Main {
     }
   }
 
+  static CommandLine parser(List<Class<?>> commands) {
+    boolean takesFreeText = commands.equals(List.of(SendCommand.class));
+    CommandLine line = new CommandLine(new Main());
+    commands.forEach(line::addSubcommand);
+    return line.registerConverter(UserId.class, Converters::user)
+        .registerConverter(Instant.class, Converters::moment)
+        .registerConverter(Path.class, Converters::path)
+        .registerConverter(BucketAddress.class, Converters::bucket)
+        .registerConverter(Duration.class, Converters::seconds)
+        .registerConverter(HostAndPort.class, Converters::address)
+        .setExpandAtFiles(false) // "@bob" is a message, and not a file of arguments.
+        .setPosixClusteredShortOptionsAllowed(false) // Nor is "-hold the dose" a call for help.
+        .setUnmatchedOptionsArePositionalParams(takesFreeText)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setColorScheme(CommandLine.Help.defaultColorScheme(Ansi.OFF))
+        .setUsageHelpWidth(100);
+  }
+
   /** Picocli inspects every command that it is given, which would slow the one that was typed. */
-  private static List<Class<?>> commandsFor(String... args) {
+  static List<Class<?>> commandsFor(String... args) {
     List<Class<?>> all = new ArrayList<>(COMMANDS);
     ServiceLoader.load(Toolbox.class).forEach(tools -> all.addAll(tools.commands()));
     for (Class<?> command : all) {

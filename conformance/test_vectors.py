@@ -65,7 +65,7 @@ class VectorsTest(unittest.TestCase):
         def check(case: Case, authority: Authority) -> None:
             with self.assertRaises(Malformed) as raised:
                 parse(unhex(case["entry"]), Entry.read)
-            self.assertEqual(case["too_new"], levels.is_too_new(raised.exception, authority))
+            self.assertEqual(case["too_new"], levels.is_too_new(raised.exception, authority, supported=2))
 
         self.for_each("later-forms", check)
 

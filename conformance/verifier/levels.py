@@ -3,11 +3,11 @@
 from .encoding import LaterForm, Malformed, Reader, encode_name, tagged_hash
 from .identity import Authority, Revocation
 
-SUPPORTED = 2
+SUPPORTED = 3
 _SUBJECT = "@.level"
 
 
-def is_too_new(problem: Exception, authority: Authority) -> bool:
+def is_too_new(problem: Exception, authority: Authority, supported: int = SUPPORTED) -> bool:
     """Whether parsing failed on a form from a higher level, which the authority has signed."""
     if not isinstance(problem, LaterForm):
         return False
@@ -18,6 +18,6 @@ def is_too_new(problem: Exception, authority: Authority) -> bool:
     return (
         word.subject == _SUBJECT
         and word.certificate_id[:24] == tagged_hash("supersession", encode_name(_SUBJECT))[:24]
-        and int.from_bytes(word.certificate_id[24:], "big") > SUPPORTED
+        and int.from_bytes(word.certificate_id[24:], "big") > supported
         and word.attestation.is_from(authority)
     )

@@ -20,6 +20,7 @@ import org.chainmail.authority.group.Peers;
 import org.chainmail.authority.hosts.Forwarded;
 import org.chainmail.authority.hosts.HostRequest;
 import org.chainmail.authority.notes.Notebook;
+import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
@@ -201,12 +202,14 @@ final class GroupHost implements Service, Fellows {
     return all;
   }
 
-  /** The links admit no host that lacks the active level, and none has a higher one yet. */
   private Levels.Server describe(String name, ReplicaStatus.State state) {
+    NodeStatus host = group.statusOf(name);
+    // A host of 0.5.0 does not say.
+    int supported = Math.max(host.getSupportedLevel(), Level.TWO.number());
     return Levels.Server.newBuilder()
         .setName(name)
-        .setRelease(group.releaseOf(name))
-        .setSupported(state == ReplicaStatus.State.DOWN ? 0 : Level.TWO.number())
+        .setRelease(host.getRelease())
+        .setSupported(state == ReplicaStatus.State.DOWN ? 0 : supported)
         .setHost(
             switch (state) {
               case LEADER -> Levels.Server.Host.LEADS;

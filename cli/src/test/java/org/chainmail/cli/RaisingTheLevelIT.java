@@ -9,13 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.chainmail.client.Device;
-import org.chainmail.client.Outcome;
-import org.chainmail.client.Refusal;
-import org.chainmail.client.SendOptions;
-import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Extension;
-import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,62 +49,37 @@ class RaisingTheLevelIT {
   @Test
   void itRisesOnlyWhenAllAreReadyAndThenShutsTheLastReleaseOut() throws Exception {
     last.kill("n3");
-    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("If it runs 0.4.0, upgrade it first");
+    assertThat(raise().exitsWith(Exit.ERROR).err())
+        .contains("authority runs 0.5.0, which has no level 3");
     Stream.of("w1", "n1", "n2", "authority").forEach(next::takeOver);
     next.as("alice", "send", chat, "while n3 is down").succeeds();
     assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 is not following the authority");
 
     last.onCluster("cluster", "start", "n3").succeeds();
-    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 runs 0.4.0, which has no level 2");
+    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 runs 0.5.0, which has no level 3");
     next.onCluster("cluster", "stop", "n3").succeeds();
     Path disk = next.dir().resolve("n3/data");
     Path oldDisk = folder.resolve("old-disk");
     new Typed(new ProcessBuilder("cp", "-a", disk.toString(), oldDisk.toString()), folder)
         .succeeds();
     next.onCluster("cluster", "start", "n3").succeeds();
-    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("support level 2: 1.", "--shut-out 1");
+    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("support level 3: 1.", "--shut-out 1");
     assertThat(next.onCluster("cluster", "level").succeeds().out())
-        .contains("Feature level 1.", "Their users: bob.");
+        .contains("Feature level 2.", "Their users: bob.");
 
-    assertThat(sendInTheNewForm()).isEqualTo(new Outcome.Refused(Refusal.LEVEL_TOO_LOW));
-
-    anOldBotHoldsTheLevelDownWhileItRuns();
     crashWhileRaising();
     raise("--shut-out=1").succeeds();
     assertThat(next.status().at("/levels/active").asText()).isEqualTo(LEVEL);
-    assertThat(sendInTheNewForm()).isInstanceOf(Outcome.Saved.class);
 
     anOldDeviceIsToldToUpdateAndLosesNothing();
     theLastReleaseRefusesEveryFolder();
     anOldDiskGetsNoLinkUntilItsNodeIsUpgraded(disk, oldDisk);
   }
 
-  private Outcome sendInTheNewForm() throws IOException, InterruptedException {
-    Content tagged =
-        Content.of("in the new form").asUrgent().with(Extension.of("org.example.tag", new byte[1]));
-    try (Device alice = Device.open(next.home("alice"))) {
-      return tagged
-          .sendTo(alice.conversation(ConversationId.parse(chat)), SendOptions.DEFAULT)
-          .await(Typed.PATIENCE);
-    }
-  }
-
   private Typed raise(String... options) {
     return next.onCluster(
         Stream.concat(Stream.of("cluster", "level", LEVEL), Stream.of(options))
             .toArray(String[]::new));
-  }
-
-  private void anOldBotHoldsTheLevelDownWhileItRuns() {
-    Typed bot = last.as("bob", "read", chat, "--follow");
-    await().atMost(Typed.PATIENCE).until(() -> bot.out().contains("while n3 is down"));
-    assertThat(raise("--shut-out=1000").exitsWith(Exit.ERROR).err())
-        .contains("without saying so: 1, of bob.");
-    bot.kill();
-    await()
-        .atMost(Typed.PATIENCE)
-        .pollInSameThread()
-        .until(() -> !next.onCluster("cluster", "level").succeeds().out().contains("1, of bob."));
   }
 
   /** Every server is killed as soon as the authority has begun to write. */
@@ -137,21 +105,15 @@ class RaisingTheLevelIT {
   }
 
   private void anOldDeviceIsToldToUpdateAndLosesNothing() {
-    // The last release gives the reason only if its wait ends between a refusal and its next try.
-    String id = "--id=" + "ab".repeat(16);
-    await()
-        .atMost(Typed.PATIENCE)
-        .pollInSameThread()
-        .until(
-            () ->
-                last.as("bob", "send", chat, "kept", id, "--wait=10", "--expiry=3600")
-                    .exitsWith(Exit.PENDING)
-                    .err(),
-            said -> said.contains("UPDATE CHAINMAIL"));
+    assertThat(
+            last.as("bob", "send", chat, "kept", "--wait=30", "--expiry=3600")
+                .exitsWith(Exit.PENDING)
+                .err())
+        .contains("too old for the hospital", "Update it");
     next.as("bob", "outbox", chat).succeeds();
     for (String device : List.of("bob", "alice")) {
       assertThat(Ward.texts(next.read(device, chat)))
-          .containsExactly("before", "while n3 is down", "[urgent] in the new form", "kept");
+          .containsExactly("before", "while n3 is down", "kept");
       next.as(device, "status").succeeds();
     }
   }
@@ -160,7 +122,7 @@ class RaisingTheLevelIT {
     for (String server : List.of("authority", "w1", "n3")) {
       next.onCluster("cluster", "stop", server).succeeds();
       assertThat(last.onCluster("cluster", "start", server).exitsWith(Exit.ERROR).err())
-          .contains("has format version 2, and this release reads 1");
+          .contains("has format version 3, and this release reads 1 to 2");
     }
     Stream.of("authority", "w1").forEach(next::takeOver);
   }
@@ -170,7 +132,7 @@ class RaisingTheLevelIT {
     Files.move(disk, folder.resolve("new-disk"));
     Files.move(oldDisk, disk);
     Typed starting = last.onCluster("cluster", "start", "n3");
-    awaitInLog("n1", "No link with n3: the cluster is at feature level 2");
+    awaitInLog("n1", "No link with n3: the cluster is at feature level 3");
     awaitInLog("n3", "this server must be upgraded");
     starting.kill();
     next.as("alice", "send", chat, "without n3").succeeds();

@@ -14,8 +14,10 @@ import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.protocol.Certificate;
@@ -33,9 +35,9 @@ class ReplacingKeysIT {
   @TempDir Path folder;
 
   @Test
-  void aHospitalFromTheLastReleaseReplacesItsKeyOnOneHostAndThenOnThree() throws Exception {
+  void aHospitalFromLevelOneReplacesItsKeyOnOneHostAndThenOnThree() throws Exception {
     try (Ward ward = new Ward(folder)) {
-      Ward last = ward.onPreviousRelease();
+      Ward last = ward.onRelease("0.4.0");
       last.up();
       last.enroll("alice", "bob");
       String chat = last.create("alice", "Ward 7", "bob");
@@ -46,10 +48,15 @@ class ReplacingKeysIT {
       ward.onCluster("authority", "root", path("root")).succeeds();
       assertThat(replaceKey(ward, "first", "--not-stolen").exitsWith(Exit.ERROR).err())
           .contains("needs feature level 2");
+      String notes = ward.create("alice", "Notes", "bob");
+      assertThat(sendInTheNewForm(ward, notes))
+          .isEqualTo(new Outcome.Refused(Refusal.LEVEL_TOO_LOW));
+      anOldBotHoldsTheLevelDownWhileItRuns(ward, last.as("bob", "read", chat, "--follow"));
       await()
           .atMost(Typed.PATIENCE)
           .pollInSameThread()
           .until(() -> ward.onCluster("cluster", "level", "2", "--shut-out=2").exitStatus() == 0);
+      assertThat(sendInTheNewForm(ward, notes)).isInstanceOf(Outcome.Saved.class);
       Path directory = ward.dir().resolve("authority/data/directory");
       Path backup = Files.copy(directory, folder.resolve("backup"));
       Path firstAnchor =
@@ -160,6 +167,25 @@ class ReplacingKeysIT {
         ward.as(device, "status").succeeds();
       }
     }
+  }
+
+  private static Outcome sendInTheNewForm(Ward ward, String chat)
+      throws IOException, InterruptedException {
+    Content tagged =
+        Content.of("in the new form").asUrgent().with(Extension.of("org.example.tag", new byte[1]));
+    try (Device alice = Device.open(ward.home("alice"))) {
+      return tagged
+          .sendTo(alice.conversation(ConversationId.parse(chat)), SendOptions.DEFAULT)
+          .await(Typed.PATIENCE);
+    }
+  }
+
+  private static void anOldBotHoldsTheLevelDownWhileItRuns(Ward ward, Typed bot) {
+    await().atMost(Typed.PATIENCE).until(() -> bot.out().contains("one"));
+    assertThat(
+            ward.onCluster("cluster", "level", "2", "--shut-out=1000").exitsWith(Exit.ERROR).err())
+        .contains("without saying so: 1, of bob.");
+    bot.kill();
   }
 
   private void replaceIdentity(Ward ward, String role, String name, String place)

@@ -46,7 +46,11 @@ final class Ward implements AutoCloseable {
    * The same cluster and devices, driven by the last release. Building that takes a minute, once.
    */
   Ward onPreviousRelease() {
-    Typed build = new Typed(new ProcessBuilder("../upgrade/previous-release"), folder);
+    return onRelease("0.5.0");
+  }
+
+  Ward onRelease(String version) {
+    Typed build = new Typed(new ProcessBuilder("../upgrade/previous-release", version), folder);
     assumeTrue(build.exitStatus() != NO_HISTORY, build::err);
     return new Ward(folder, Path.of(build.succeeds().out().strip()));
   }

@@ -20,6 +20,7 @@ import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.Remoteness;
 import org.chainmail.consensus.placement.SlowNodes;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,6 +93,7 @@ final class Gossip {
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
             .setRelease(Release.NAME)
+            .setSupportedLevel(Level.NEWEST.number())
             .setLevel(listener.level().number())
             .setFull(spareBytes == 0)
             .setSpareMib(spareBytes >> 20)

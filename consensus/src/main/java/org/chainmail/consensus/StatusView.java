@@ -35,6 +35,7 @@ final class StatusView {
               .setSpec(node.getSpec())
               .setDraining(node.getDraining())
               .setRelease(reports.of(node.getSpec().getName()).getRelease())
+              .setSupportedLevel(reports.of(node.getSpec().getName()).getSupportedLevel())
               .setFilesProblem(reports.of(node.getSpec().getName()).getFilesProblem())
               .setCutOff(reports.of(node.getSpec().getName()).getCutOff())
               .setFull(reports.of(node.getSpec().getName()).getFull())

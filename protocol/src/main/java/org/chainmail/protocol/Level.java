@@ -15,8 +15,11 @@ public record Level(int number) {
   /** That of release 0.5.0. */
   public static final Level TWO = new Level(2);
 
+  /** That of release 0.6.0. */
+  public static final Level THREE = new Level(3);
+
   /** The highest that this release supports. It supports every lower one too. */
-  public static final Level NEWEST = TWO;
+  public static final Level NEWEST = THREE;
 
   /** No person or role has this name. */
   private static final UserId SUBJECT = new UserId("@.level");

@@ -132,13 +132,12 @@ public final class HostGroup implements AutoCloseable {
     return states;
   }
 
-  /** Empty if it is not heard. */
-  public String releaseOf(String host) {
+  /** Its release is empty if it is not heard. */
+  public NodeStatus statusOf(String host) {
     return status().getNodesList().stream()
         .filter(node -> node.getSpec().getName().equals(host))
-        .map(NodeStatus::getRelease)
         .findAny()
-        .orElse("");
+        .orElse(NodeStatus.getDefaultInstance());
   }
 
   /** What only an operator can mend, or what keeps this host from acting although it leads. */

@@ -319,6 +319,8 @@ interface Row {
   outstanding: Person[];
   /** They owed an acknowledgement, and have left or been removed. */
   departed: Person[];
+  /** They owe no answer, since its sender has reached people in another way. */
+  excused: Person[];
   removed: Person[];
   /** It came from a revoked device after its cut-off, or from someone whom only such a device let in. */
   disowned: boolean;

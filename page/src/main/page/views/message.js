@@ -173,7 +173,7 @@ function acknowledge({ api, sight }, index, { target }) {
 
 /** Green only when everyone who was asked has answered. @param {Row} row @param {Reach[]} reach */
 function tally(row, reach) {
-  const { acknowledgements, outstanding, departed, removed, current } = row;
+  const { acknowledgements, outstanding, departed, removed, excused, current } = row;
   const signers = names(acknowledgements.map(({ sender }) => sender));
   const signed = acknowledgements.length;
   const silent = outstanding.length + departed.length + removed.length;
@@ -181,6 +181,11 @@ function tally(row, reach) {
     return signed > 0
       ? html`<span>Acknowledged by ${signers}, before it was corrected</span>`
       : nothing;
+  if (excused.length > 0)
+    return html`<span>
+      ${signed > 0 ? `Acknowledged by ${signers}.` : nothing} Its sender ended the call, without an
+      acknowledgement from ${names(excused)}.
+    </span>`;
   if (signed > 0 && silent === 0)
     return html`<span class="signed">${icon("check")} Acknowledged by ${signers}</span>`;
   return html`<span>

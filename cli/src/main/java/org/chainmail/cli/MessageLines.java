@@ -98,6 +98,9 @@ final class MessageLines {
       if (!answers.departed().isEmpty()) {
         line.put("departed", answers.departed());
       }
+      if (!answers.excused().isEmpty()) {
+        line.put("excused", answers.excused());
+      }
     }
     message
         .content()

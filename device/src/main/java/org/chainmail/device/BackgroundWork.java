@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
@@ -49,6 +50,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private final Sweep rotaSweep;
   private final Sweep receiptSweep;
   private @Nullable Wakes wakes;
+  private @Nullable OpenCalls openCalls;
   private @Nullable ArrivalReports arrivals;
   private @Nullable HandBack handBack;
   private @Nullable LostOrders lostOrders;
@@ -86,7 +88,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
 
   /** Takes up what the store shows to be unfinished. */
   void start() {
-    if (Wakes.areDue(parts.store)) {
+    if (Wakes.areDue(parts.store) || OpenCalls.areWatched(parts.store)) {
       wakes().resume();
     }
     if (Escalations.areWatched(parts.store)) {
@@ -95,10 +97,10 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   void beforeClosing(Runnable then) {
-    if (wakes == null) {
+    if (wakes == null && openCalls == null) {
       then.run();
     } else {
-      wakes.beforeClosing(then);
+      wakes().beforeClosing(then);
     }
   }
 
@@ -110,6 +112,13 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public Optional<UserId> recordsKeeper() {
     return parts.decrees.policy().flatMap(RecordsPolicy::keeper);
+  }
+
+  @Override
+  public void onTold(Item item) {
+    if (OpenCalls.concern(item) && parts.revocations.level().isAtLeast(Level.TWO)) {
+      openCalls().onTold(item);
+    }
   }
 
   @Override
@@ -191,8 +200,16 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   Wakes wakes() {
-    wakes = wakes == null ? new Wakes(parts.steps, parts.store, parts::askAuthority) : wakes;
+    wakes =
+        wakes == null
+            ? new Wakes(parts.steps, parts.store, parts::askAuthority, openCalls())
+            : wakes;
     return wakes;
+  }
+
+  OpenCalls openCalls() {
+    openCalls = openCalls == null ? new OpenCalls(parts, () -> wakes().resume()) : openCalls;
+    return openCalls;
   }
 
   void sweep() {
@@ -330,7 +347,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     return escalations;
   }
 
-  private void escalate(Message urgent) {
+  void escalate(Message urgent) {
     new ConversationCore(urgent.conversation(), parts)
         .remark(Citation.of(Citation.Kind.ESCALATED, urgent), SendWatcher.NONE);
   }

@@ -8,6 +8,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Place;
@@ -109,7 +110,7 @@ record Calling(
     List<Wake.Call> calls = new ArrayList<>();
     content
         .cites()
-        .filter(cited -> cited.kind() != Citation.Kind.ACKNOWLEDGEMENT || !isOwn(cited))
+        .filter(cited -> !content.isAcknowledgement() || counts(cited))
         .ifPresent(cited -> calls.addAll(called.remarked(cited)));
     content.corrects().ifPresent(cited -> calls.addAll(called.withdrawn(cited.hash())));
     if (!calls.isEmpty()) {
@@ -118,7 +119,7 @@ record Calling(
     Wake.Builder more = Wake.newBuilder();
     content
         .cites()
-        .filter(_ -> content.isAcknowledgement())
+        .filter(cited -> content.isAcknowledgement() && counts(cited))
         .ifPresent(cited -> more.addAnswered(Protos.bytes(cited.hash())));
     content.mentioned().stream()
         .filter(user -> called.access().isMember(user) && !user.equals(called.author()))
@@ -126,8 +127,10 @@ record Calling(
     addAtLevelTwo(wakes, more.build());
   }
 
-  /** Readers count nobody's answer to their own call, so it must not end the call's wakings. */
-  private boolean isOwn(Citation cited) {
-    return part.isBy(called.author(), cited);
+  /**
+   * Readers count nobody's answer to their own call, unless they say that they have reached people.
+   */
+  private boolean counts(Citation cited) {
+    return content.extensions().contains(CallState.REACHED) || !part.isBy(called.author(), cited);
   }
 }

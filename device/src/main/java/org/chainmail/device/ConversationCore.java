@@ -23,6 +23,7 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.UnsentChange;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
@@ -395,12 +396,23 @@ public final class ConversationCore {
 
   /** It is sent once, however often it is asked for. */
   public void acknowledge(Message urgent, SendWatcher watcher) {
-    Citation cited = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent);
+    answer(Content.acknowledging(urgent), watcher);
+  }
+
+  /** Ends one of the user's calls for everyone, since they have reached people in another way. */
+  public void callOff(Message own, SendWatcher watcher) {
+    Content answer = Content.acknowledging(own);
+    boolean hasExtensions = parts.revocations.level().isAtLeast(Level.TWO);
+    answer(hasExtensions ? answer.with(CallState.REACHED) : answer, watcher);
+  }
+
+  private void answer(Content answer, SendWatcher watcher) {
+    Citation cited = answer.cites().orElseThrow();
     Outgoing earlier = parts.store.outgoing(cited.remarkId());
     if (earlier != null && hasFailed(earlier)) {
       parts.store.forget(cited.remarkId());
     }
-    remark(cited, watcher);
+    remark(answer, watcher);
   }
 
   /**

@@ -7,19 +7,23 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.people.Reached;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -59,57 +63,81 @@ public final class Reaching {
       Acknowledgements answers,
       Map<UserId, ReadMark> marks,
       Callback<List<Reached>> result) {
-    Consumer<SummonsReport> answer =
-        report -> {
-          List<Reached> all = new ArrayList<>();
-          Set<String> unwoken = new HashSet<>(report.getUnwokenList());
-          Set<String> paged = new HashSet<>(report.getPagedList());
-          for (UserId user : answers.outstanding()) {
-            Reached.Stage stage =
-                stageOf(
-                    urgent, marks.getOrDefault(user, ReadMark.NONE), unwoken.contains(user.name()));
-            all.add(new Reached(user, stage, paged.contains(user.name())));
-          }
-          answers
-              .given()
-              .forEach(it -> all.add(new Reached(it.author(), Reached.Stage.ACKNOWLEDGED, false)));
-          all.sort(Comparator.comparing(Reached::stage));
-          result.accept(all);
-        };
     if (answers.outstanding().isEmpty()
         || !urgent.author().equals(parts.user())
         || parts.revocations.level().isBelow(Level.TWO)
         || Math.abs(parts.clock.now().hospitalMillis() - urgent.newsSinceMillis()) < GRACE_MILLIS) {
-      answer.accept(SummonsReport.getDefaultInstance());
+      SummonsReport unasked =
+          SummonsReport.newBuilder()
+              .addAllWoken(Lists.transform(answers.outstanding(), UserId::name))
+              .build();
+      result.accept(reached(urgent, answers, marks, Optional.of(unasked)));
       return;
     }
-    // An authority that has yet to be told has woken nobody.
-    SummonsReport untold =
-        SummonsReport.newBuilder()
-            .addAllUnwoken(
-                Wakes.areDue(parts.store)
-                    ? Lists.transform(answers.outstanding(), UserId::name)
-                    : List.of())
-            .build();
-    Consumer<SummonsReport> once = parts.steps.within(PATIENCE, untold, answer);
+    Consumer<Optional<SummonsReport>> once =
+        parts.steps.within(
+            PATIENCE,
+            Optional.empty(),
+            report -> result.accept(reached(urgent, answers, marks, report)));
     parts.askAuthority(
         AuthorityRequest.newBuilder().setSummonsOf(Protos.bytes(urgent.hash())),
-        Callback.of(reply -> once.accept(reply.getSummonsReport()), _ -> once.accept(untold)));
+        Callback.of(
+            reply -> {
+              restateIfUncalled(urgent, answers, reply.getSummonsReport());
+              once.accept(Optional.of(reply.getSummonsReport()));
+            },
+            _ -> once.accept(Optional.empty())));
   }
 
-  private static Reached.Stage stageOf(Message urgent, ReadMark mark, boolean unwoken) {
+  private void restateIfUncalled(Message urgent, Acknowledgements answers, SummonsReport report) {
+    Set<String> called = new HashSet<>(report.getWokenList());
+    called.addAll(report.getUnwokenList());
+    if (!called.containsAll(Lists.transform(answers.outstanding(), UserId::name))) {
+      parts.background.openCalls().watch(urgent, /* pressing= */ true);
+    }
+  }
+
+  /** Only the authority's word makes someone count as being called. */
+  private static List<Reached> reached(
+      Message urgent,
+      Acknowledgements answers,
+      Map<UserId, ReadMark> marks,
+      Optional<SummonsReport> report) {
+    List<Reached> all = new ArrayList<>();
+    Set<String> woken =
+        new HashSet<>(report.orElse(SummonsReport.getDefaultInstance()).getWokenList());
+    Set<String> paged =
+        new HashSet<>(report.orElse(SummonsReport.getDefaultInstance()).getPagedList());
+    for (UserId user : answers.outstanding()) {
+      Reached.Stage stage =
+          stageOf(urgent, marks.getOrDefault(user, ReadMark.NONE), woken.contains(user.name()));
+      all.add(
+          new Reached(
+              user,
+              stage,
+              paged.contains(user.name()),
+              report.isEmpty() && stage == Reached.Stage.NOT_WOKEN));
+    }
+    answers
+        .given()
+        .forEach(it -> all.add(new Reached(it.author(), Reached.Stage.ACKNOWLEDGED, false, false)));
+    all.sort(Comparator.comparing(Reached::stage));
+    return all;
+  }
+
+  private static Reached.Stage stageOf(Message urgent, ReadMark mark, boolean woken) {
     if (mark.seen().contains(urgent.index())) {
       return Reached.Stage.READ;
     }
     if (mark.received() > urgent.index()) {
       return Reached.Stage.DEVICE;
     }
-    return unwoken ? Reached.Stage.NOT_WOKEN : Reached.Stage.CALLING;
+    return woken ? Reached.Stage.CALLING : Reached.Stage.NOT_WOKEN;
   }
 
   /**
-   * Ends the calls that this user no longer owes an answer to, or cannot answer: they have been
-   * removed, say, or the authority never heard of their acknowledgement.
+   * Compares the calls for which the authority wakes this user with what the user is shown. They
+   * may have been removed, say, or the authority may never have heard of their acknowledgement.
    */
   void endNeedlessCalls() {
     parts.askAuthority(
@@ -118,35 +146,55 @@ public final class Reaching {
   }
 
   private void review(Summons call) {
-    ConversationCore part =
-        new ConversationCore(Protos.conversation(call.getConversation()), parts);
-    Runnable judge =
-        () -> {
-          if (part.summary().filter(it -> isNeedless(call, it, part.history())).isPresent()) {
-            parts.background.wakes().add(Wake.newBuilder().addAnswered(call.getMessage()).build());
-          }
-        };
-    part.catchUp(Callback.of(_ -> parts.steps.task(judge).inNextStep(), _ -> {}));
+    Task judge = parts.steps.task(() -> reply(call).ifPresent(parts.background.wakes()::add));
+    parts.readiness.whenCaughtUp(
+        () ->
+            new ConversationCore(Protos.conversation(call.getConversation()), parts)
+                .catchUp(Callback.of(_ -> judge.inNextStep(), _ -> {})));
   }
 
-  /** A message that has not arrived may be withheld, so it goes on calling. */
-  private boolean isNeedless(Summons call, Summary summary, ConversationHistory history) {
-    if (!summary.members().containsKey(parts.user())) {
-      return summary.head().index() >= call.getIndex();
+  /** Empty if it is to go on calling, as for a message that has not arrived and may be withheld. */
+  private Optional<Wake> reply(Summons call) {
+    CallStatements statements = new CallStatements(parts);
+    ConversationId id = Protos.conversation(call.getConversation());
+    ConversationHistory part = new ConversationHistory(id, parts);
+    Summary newest = statements.newest(id);
+    if (!newest.members().containsKey(parts.user())) {
+      return Optional.of(call)
+          .filter(_ -> part.summary().head().index() >= call.getIndex())
+          .map(statements::withdrawalFrom);
     }
-    return Item.messagesIn(
-            history
-                .tryBetween(call.getIndex(), Math.min(call.getIndex(), summary.shown()))
-                .orElse(List.of()))
-        .stream()
-        .filter(
-            it ->
-                it.hash().equals(Protos.hash(call.getMessage()))
-                    && it.legibility() != Message.Legibility.AWAITING_KEY)
-        .anyMatch(
-            it ->
-                !annotationsOf(it).acknowledgementsOf(it).outstanding().contains(parts.user())
-                    || (summary.status().isStopped() && summary.successor().isEmpty()));
+    Message message =
+        Item.messagesIn(
+                part.tryBetween(call.getIndex(), Math.min(call.getIndex(), part.summary().shown()))
+                    .orElse(List.of()))
+            .stream()
+            .filter(it -> it.hash().equals(Protos.hash(call.getMessage())))
+            .findAny()
+            .orElse(null);
+    if (message == null || message.legibility() == Message.Legibility.AWAITING_KEY) {
+      return Optional.empty();
+    }
+    Annotations annotations = annotationsOf(message);
+    CallState state = annotations.callOf(message);
+    if (state.over()
+        || state.answers().given().stream().anyMatch(it -> it.author().equals(parts.user()))
+        || newest.status().state() == Status.State.FORKED) {
+      return Optional.of(
+          statements.ofItsRole(message, annotations).addAnswered(call.getMessage()).build());
+    }
+    if ((newest.status().isStopped() && newest.successor().isEmpty())
+        || (state.role().isEmpty() && !state.named().contains(parts.user()))) {
+      return Optional.of(statements.withdrawalFrom(call));
+    }
+    // The authority has woken the backup by its own clock, so she is asked now, whatever others
+    // say.
+    if (call.getOverdue()
+        && annotations.awaitsHolder(message)
+        && newest.duty().filter(it -> it.nextCalled().contains(parts.user())).isPresent()) {
+      parts.background.escalate(message);
+    }
+    return Optional.empty();
   }
 
   Annotations annotationsOf(Message message) {

@@ -126,6 +126,7 @@ final class Rows {
             people.of(
                 answers.departed().stream().filter(it -> !annotations.wasRemoved(it)).toList()),
             people.of(answers.departed().stream().filter(annotations::wasRemoved).toList()),
+            people.of(answers.excused()),
             answers.outstanding().contains(me),
             message.timing() == Message.Timing.ON_TIME ? null : message.arrivedAtMillis(),
             cautions(message),

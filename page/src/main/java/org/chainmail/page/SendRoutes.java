@@ -75,7 +75,11 @@ record SendRoutes(
           Content answer = content.citing(Citation.of(kind, original));
           if (answer.isAcknowledgement()) {
             sight(conversation, message);
-            conversation.acknowledge(original, call.untilQueued(call::done));
+            if (original.author().equals(session.user())) {
+              conversation.callOff(original, call.untilQueued(call::done));
+            } else {
+              conversation.acknowledge(original, call.untilQueued(call::done));
+            }
           } else {
             post(conversation, message, answer, call);
           }

@@ -170,6 +170,7 @@ final class Shown {
       List<Person> outstanding,
       List<Person> departed,
       List<Person> removed,
+      List<Person> excused,
       boolean owed,
       @Nullable Long arrivedAt,
       List<Caution> cautions,
@@ -179,7 +180,7 @@ final class Shown {
     static Body withoutWords(List<Caution> cautions) {
       return new Body(
           false, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
-          false, null, cautions, false, false, null);
+          List.of(), false, null, cautions, false, false, null);
     }
   }
 

@@ -5,15 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.chainmail.authority.notes.Notes;
@@ -26,22 +25,16 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.Decrees;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Wakes whoever a call on a role is for, so that no member's device need be running: its holder,
  * its backup once it is overdue, and those who take their places. Each call is a note until it is
- * answered or a shift has passed, and outlasts a restart. Thread-safe.
+ * answered or a shift has passed, and outlasts a restart. It belongs to a {@link Summoner}, whose
+ * lock guards it.
  */
 final class BackupCalls {
-  private static final Logger LOG = LoggerFactory.getLogger(BackupCalls.class);
+
   private static final int OPEN_PER_USER = 100;
-
-  /** How soon an open call follows a handover or a new rota. */
-  private static final Duration LOOK_AGAIN = Duration.ofSeconds(5);
-
-  private static final Duration SHIFT = Duration.ofHours(12);
 
   private record Call(UserId role, Hash message) {
     Encoder encode() {
@@ -83,9 +76,9 @@ final class BackupCalls {
 
   private final Notes notes;
   private final Decrees decrees;
-  private final ScheduledExecutorService timer;
+  private final InstantSource clock;
   private final BiConsumer<UserId, List<UserId>> wake;
-  private final Map<Call, Open> calls = new HashMap<>();
+  private final Map<Call, Open> calls = new LinkedHashMap<>();
 
   /** An answer can overtake its call, and a call can be repeated after its answer. */
   private final Cache<Call, Boolean> ended =
@@ -93,26 +86,20 @@ final class BackupCalls {
 
   /** {@code wake} is given the caller, who is spared, and whom to wake. */
   BackupCalls(
-      Notes notes,
-      Decrees decrees,
-      ScheduledExecutorService timer,
-      BiConsumer<UserId, List<UserId>> wake) {
+      Notes notes, Decrees decrees, InstantSource clock, BiConsumer<UserId, List<UserId>> wake)
+      throws IOException {
     this.notes = notes;
     this.decrees = decrees;
-    this.timer = timer;
+    this.clock = clock;
     this.wake = wake;
-  }
-
-  synchronized void resume() throws IOException {
     for (ByteString note : notes.all().values()) {
       Open open = Decoder.whole(note.toByteArray(), "open call", Open::read);
       calls.put(open.call, open);
-      reviewIn(0, open.call);
     }
   }
 
   /** Only its caller, or someone on the rota, can end a call or hasten it. */
-  synchronized void take(UserId asker, Wake.Call told) throws IOException {
+  void take(UserId asker, Wake.Call told) throws IOException {
     Call call = new Call(new UserId(told.getRole()), Protos.hash(told.getMessage()));
     Duty duty = dutyOf(call).orElse(null);
     if (duty == null) {
@@ -127,7 +114,7 @@ final class BackupCalls {
         // The asker may be the backup's own desktop, with nobody at it.
         wake.accept(open == null ? call.role : open.caller, duty.nextCalled());
         if (open != null && hasSay) {
-          long dueMillis = Math.min(open.dueMillis, System.currentTimeMillis());
+          long dueMillis = Math.min(open.dueMillis, clock.millis());
           Woken woken = new Woken(open.woken.first, duty.nextCalled());
           keep(new Open(call, open.caller, dueMillis, woken));
         }
@@ -157,13 +144,13 @@ final class BackupCalls {
     }
   }
 
-  synchronized void open(UserId caller, UserId role, Hash message) throws IOException {
+  void open(UserId caller, UserId role, Hash message) throws IOException {
     Call call = new Call(role, message);
     Duty duty = dutyOf(call).orElse(null);
     if (duty == null || ended.getIfPresent(call) != null) {
       return;
     }
-    long dueMillis = System.currentTimeMillis() + 1000L * duty.rota().patienceSeconds();
+    long dueMillis = clock.millis() + 1000L * duty.rota().patienceSeconds();
     Open open = calls.getOrDefault(call, new Open(call, caller, dueMillis, Woken.NOBODY));
     Woken called = calledFor(open, duty);
     wake.accept(caller, called.beyond(Woken.NOBODY));
@@ -172,22 +159,45 @@ final class BackupCalls {
     }
   }
 
+  /** For a caller who says that it is still open. Only those who have yet to be woken will be. */
+  void keepOpen(UserId caller, UserId role, Hash message, long ageMillis, boolean overdue)
+      throws IOException {
+    Call call = new Call(role, message);
+    Duty duty = dutyOf(call).orElse(null);
+    Open open = calls.get(call);
+    long now = clock.millis();
+    if (duty == null || ended.getIfPresent(call) != null) {
+      return;
+    }
+    if (open == null && madeBy(caller).size() < OPEN_PER_USER) {
+      long left = overdue ? 0 : 1000L * duty.rota().patienceSeconds() - ageMillis;
+      keep(new Open(call, caller, now + left, Woken.NOBODY));
+    } else if (open != null && open.caller.equals(caller) && overdue && open.dueMillis > now) {
+      keep(new Open(call, caller, now, open.woken));
+    }
+    review(call);
+  }
+
+  private List<Open> madeBy(UserId caller) {
+    return calls.values().stream().filter(it -> it.caller.equals(caller)).toList();
+  }
+
   /** A call that has gone on to the backup gives way to one that has not. */
   private boolean makeRoomFor(UserId caller) throws IOException {
-    List<Open> own = calls.values().stream().filter(it -> it.caller.equals(caller)).toList();
+    List<Open> own = madeBy(caller);
     if (own.size() < OPEN_PER_USER) {
       return true;
     }
     Open oldest = Collections.min(own, Comparator.comparingLong(Open::dueMillis));
-    if (oldest.dueMillis > System.currentTimeMillis()) {
+    if (oldest.dueMillis > clock.millis()) {
       return false;
     }
-    end(oldest.call);
+    drop(oldest.call);
     return true;
   }
 
   /** Ends those of a caller's open calls that go by one of these names, whatever their roles. */
-  synchronized void withdraw(UserId caller, Set<Hash> names) throws IOException {
+  void withdraw(UserId caller, Set<Hash> names) throws IOException {
     for (Open open : List.copyOf(calls.values())) {
       if (names.contains(open.call.message) && caller.equals(open.caller)) {
         end(open.call);
@@ -196,60 +206,59 @@ final class BackupCalls {
   }
 
   /** Empty unless the call is open. */
-  synchronized Optional<List<UserId>> calledFor(UserId role, Hash message) {
+  Optional<List<UserId>> calledFor(UserId role, Hash message) {
     return Optional.ofNullable(calls.get(new Call(role, message)))
         .map(open -> open.woken.beyond(Woken.NOBODY));
+  }
+
+  boolean isOverdue(UserId role, Hash message) {
+    Open open = calls.get(new Call(role, message));
+    return open != null && clock.millis() >= open.dueMillis;
   }
 
   private Optional<Duty> dutyOf(Call call) {
     return decrees.rota(call.role).map(rota -> new Duty(rota, decrees.newestHandover(call.role)));
   }
 
-  private static Woken calledFor(Open open, Duty duty) {
-    boolean isOverdue = System.currentTimeMillis() >= open.dueMillis;
+  private Woken calledFor(Open open, Duty duty) {
+    boolean isOverdue = clock.millis() >= open.dueMillis;
     return new Woken(duty.firstCalled(), isOverdue ? duty.nextCalled() : List.of());
   }
 
   private void keep(Open open) throws IOException {
-    if (calls.put(open.call, open) == null) {
-      reviewLater(open);
-    }
+    calls.put(open.call, open);
     notes.put(keyOf(open.call), Protos.bytes(open.encode()));
   }
 
-  private void reviewLater(Open open) {
-    long left = open.dueMillis - System.currentTimeMillis();
-    reviewIn(left > 0 ? Math.min(left, LOOK_AGAIN.toMillis()) : LOOK_AGAIN.toMillis(), open.call);
+  void review() throws IOException {
+    for (Call call : List.copyOf(calls.keySet())) {
+      review(call);
+    }
   }
 
-  private void reviewIn(long millis, Call call) {
-    var _ = timer.schedule(() -> review(call), millis, TimeUnit.MILLISECONDS);
-  }
-
-  private synchronized void review(Call call) {
+  private void review(Call call) throws IOException {
     Open open = calls.get(call);
     if (open == null) {
       return;
     }
-    reviewLater(open);
-    try {
-      if (System.currentTimeMillis() - open.dueMillis > SHIFT.toMillis()) {
-        end(call);
-        return;
-      }
-      Woken called = dutyOf(call).map(duty -> calledFor(open, duty)).orElse(open.woken);
-      if (!called.equals(open.woken)) {
-        wake.accept(open.caller, called.beyond(open.woken));
-        keep(open.with(called));
-      }
-    } catch (IOException e) {
-      LOG.warn("Those on call for {} may be woken again after a restart", call.role, e);
+    if (clock.millis() - open.dueMillis > Summoner.SHIFT.toMillis()) {
+      drop(call); // The clock may be wrong, so its caller can open it again.
+      return;
+    }
+    Woken called = dutyOf(call).map(duty -> calledFor(open, duty)).orElse(open.woken);
+    if (!called.equals(open.woken)) {
+      wake.accept(open.caller, called.beyond(open.woken));
+      keep(open.with(called));
     }
   }
 
   private void end(Call call) throws IOException {
-    calls.remove(call);
     ended.put(call, true);
+    drop(call);
+  }
+
+  private void drop(Call call) throws IOException {
+    calls.remove(call);
     notes.remove(keyOf(call));
   }
 

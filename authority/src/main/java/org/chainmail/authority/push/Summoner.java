@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -28,13 +27,14 @@ import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
 import org.chainmail.wire.authority.Summonses;
 import org.chainmail.wire.authority.Wake;
+import org.chainmail.wire.directory.Decrees;
 
 /**
  * Keeps calling those who have yet to acknowledge an urgent message, for as long as a shift, and
  * has them paged. It has no timer, and starts no I/O but on its notes. Thread-safe.
  */
 public final class Summoner {
-  private static final Duration SHIFT = Duration.ofHours(12);
+  static final Duration SHIFT = Duration.ofHours(12);
   private static final Duration PAGE_AGAIN = Duration.ofSeconds(10);
   private static final int QUICK_REPEATS = 10;
   private static final int THEN_SLOWER_BY = 5;
@@ -43,8 +43,11 @@ public final class Summoner {
 
   /** How people are reached. No call waits. */
   public interface Means {
-    /** Empty once that call on a role has ended. */
-    Optional<List<UserId>> calledFor(UserId role, Hash message);
+    /** The first push, for those who are called by name. */
+    void wake(UserId caller, List<UserId> users);
+
+    /** The first push, for those whom a role's rota names. */
+    void wakeOnCall(List<UserId> users);
 
     void wakeAgain(UserId caller, List<UserId> users);
 
@@ -65,10 +68,10 @@ public final class Summoner {
   }
 
   private static final class Open {
-    final Summons summons;
+    Summons summons;
     final Hash message;
     final UserId caller;
-    final Set<UserId> named = new LinkedHashSet<>();
+
     long wokenMillis;
     long pagedMillis;
 
@@ -76,8 +79,17 @@ public final class Summoner {
       this.summons = summons;
       message = Protos.hash(summons.getMessage());
       caller = new UserId(summons.getCaller());
-      summons.getUsersList().forEach(user -> named.add(new UserId(user)));
+
       wokenMillis = summons.getOpenedMs();
+    }
+
+    Stream<UserId> named() {
+      return Stream.concat(summons.getUsersList().stream(), summons.getAddedMap().keySet().stream())
+          .map(UserId::new);
+    }
+
+    Optional<UserId> role() {
+      return Optional.of(summons.getRole()).filter(it -> !it.isEmpty()).map(UserId::new);
     }
 
     /** With the caller, so that nobody can take a message's place by opening it first. */
@@ -89,6 +101,7 @@ public final class Summoner {
   private final PagingConfig config;
   private final Means means;
   private final InstantSource clock;
+  private final BackupCalls onRoles;
   private final Notes summonses;
 
   /** Each holds its message's hash, so that it can go when that does. */
@@ -105,11 +118,19 @@ public final class Summoner {
   /** An answer can overtake its message. */
   private final SequencedSet<Hash> earlyAnswers = new LinkedHashSet<>();
 
-  public Summoner(PagingConfig config, Notebook notebook, Means means, InstantSource clock)
+  public Summoner(
+      PagingConfig config, Notebook notebook, Decrees decrees, Means means, InstantSource clock)
       throws IOException {
     this.config = config;
     this.means = means;
     this.clock = clock;
+    onRoles =
+        new BackupCalls(
+            notebook.notes("calls"),
+            decrees,
+            clock,
+            (caller, called) ->
+                means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()));
     summonses = notebook.notes("summonses");
     facts = notebook.notes("summoned");
     for (ByteString note : summonses.all().values()) {
@@ -120,41 +141,112 @@ public final class Summoner {
     facts.all().forEach((key, message) -> factsByMessage.put(Protos.hash(message), key));
   }
 
-  /** May be repeated. The first push is not sent from here. */
+  /** Takes all that concerns saved urgent messages. May be repeated. */
   public synchronized void take(UserId asker, Wake asked) throws IOException {
+    Set<UserId> toWake = new LinkedHashSet<>();
+    asked.getUsersList().forEach(user -> toWake.add(new UserId(user)));
+    means.wake(asker, List.copyOf(toWake));
+    for (Wake.Call call : asked.getCallsList()) {
+      onRoles.take(asker, call);
+    }
+    onRoles.withdraw(asker, Set.copyOf(Protos.hashes(asked.getSettledList())));
     for (Hash message : Protos.hashes(asked.getAnsweredList())) {
       answer(asker, message);
     }
-    for (Summons summons : asked.getSummonsesList()) {
-      MalformedException.requireAtMost(
-          summons.getUsersCount(), Limits.MEMBERS, "the number of people to call");
-      Summons.Builder checked =
-          Summons.newBuilder()
-              .setMessage(summons.getMessage())
-              .setConversation(Protos.bytes(Protos.conversation(summons.getConversation())))
-              .setIndex(Protos.index(summons.getIndex()))
-              .addAllUsers(summons.getUsersList())
-              .setRole(summons.getRole().isEmpty() ? "" : new UserId(summons.getRole()).name());
-      open(new Open(checked.setCaller(asker.name()).setOpenedMs(clock.millis()).build()));
+    for (Summons stated : asked.getSummonsesList()) {
+      means.wake(asker, state(asker, checked(asker, stated)).stream().filter(toWake::add).toList());
     }
   }
 
-  private void open(Open open) throws IOException {
-    if (of(open.caller, open.message).isPresent() || hasAnswered(open, open.caller)) {
-      return;
+  /** For a message whose hash is unknown, so that the call goes by another name. */
+  synchronized void callRole(UserId caller, UserId role, Hash name) throws IOException {
+    onRoles.open(caller, role, name);
+  }
+
+  private static Summons checked(UserId asker, Summons stated) {
+    MalformedException.requireAtMost(
+        Math.max(stated.getUsersCount(), stated.getBoundCount()),
+        Limits.MEMBERS,
+        "the number of people to call");
+    return Summons.newBuilder()
+        .setMessage(Protos.bytes(Protos.hash(stated.getMessage())))
+        .setConversation(Protos.bytes(Protos.conversation(stated.getConversation())))
+        .setIndex(Protos.index(stated.getIndex()))
+        .addAllUsers(logins(stated.getUsersList()))
+        .addAllBound(logins(stated.getBoundList()))
+        .setRole(stated.getRole().isEmpty() ? "" : new UserId(stated.getRole()).name())
+        .setCaller((stated.getCaller().isEmpty() ? asker : new UserId(stated.getCaller())).name())
+        .setAsOf(Math.max(0, stated.getAsOf()))
+        .setAgeMs(Math.clamp(stated.getAgeMs(), 0, SHIFT.toMillis()))
+        .setOverdue(stated.getOverdue())
+        .setWithdrawn(stated.getWithdrawn())
+        .build();
+  }
+
+  private static List<String> logins(List<String> given) {
+    return given.stream().map(user -> new UserId(user).name()).toList();
+  }
+
+  /** Gives those whom it begins to call by name. */
+  private List<UserId> state(UserId asker, Summons stated) throws IOException {
+    Open fresh =
+        new Open(stated.toBuilder().setOpenedMs(clock.millis() - stated.getAgeMs()).build());
+    boolean isCallers = fresh.caller.equals(asker) && !stated.getWithdrawn();
+    Open open = of(fresh.caller, fresh.message).orElse(null);
+    Set<UserId> before = open == null ? Set.of() : Set.copyOf(silentIn(open));
+    if (open != null) {
+      if (!stated.getWithdrawn() || mayCall(open, asker)) {
+        replace(open, Restatements.merge(open.summons, asker, stated));
+      }
+    } else if (isCallers && !hasAnswered(fresh, asker) && makeRoomFor(fresh)) {
+      open = fresh;
+      open.wokenMillis = clock.millis();
+      summonses.put(open.key(), open.summons.toByteString());
+      byMessage.put(open.message, open);
+      byCaller.put(asker, open);
+    } else {
+      return List.of();
     }
-    Set<Open> own = byCaller.get(open.caller);
-    if (own.size() >= OPEN_PER_CALLER) {
-      end(Collections.min(own, Comparator.comparingLong(it -> it.summons.getOpenedMs())));
+    if (isCallers && open.role().isPresent() && stated.getAsOf() > 0) {
+      onRoles.keepOpen(
+          asker, open.role().get(), open.message, stated.getAgeMs(), stated.getOverdue());
     }
-    summonses.put(open.key(), open.summons.toByteString());
-    byMessage.put(open.message, open);
-    own.add(open);
-    for (UserId user : open.named) {
+    for (UserId user : open.named().toList()) {
       if (hasAnswered(open, user)) {
         note(Fact.ANSWERED.key(open.message, user), open.message);
       }
     }
+    Set<UserId> now = Set.copyOf(silentIn(open));
+    return open.named().filter(user -> now.contains(user) && !before.contains(user)).toList();
+  }
+
+  /** Most restatements change nothing but the position, which is not worth a write. */
+  private void replace(Open open, Summons next) throws IOException {
+    if (!next.toBuilder().setAsOf(open.summons.getAsOf()).build().equals(open.summons)) {
+      summonses.put(open.key(), next.toByteString());
+    }
+    open.summons = next;
+  }
+
+  /** One that calls nobody gives way, or else one that is older. */
+  private boolean makeRoomFor(Open fresh) throws IOException {
+    Set<Open> own = byCaller.get(fresh.caller);
+    if (own.size() < OPEN_PER_CALLER) {
+      return true;
+    }
+    Optional<Open> spare =
+        own.stream()
+            .filter(it -> silentIn(it).isEmpty())
+            .findFirst()
+            .or(
+                () ->
+                    own.stream()
+                        .filter(it -> it.summons.getOpenedMs() <= fresh.summons.getOpenedMs())
+                        .min(Comparator.comparingLong(it -> it.summons.getOpenedMs())));
+    if (spare.isPresent()) {
+      end(spare.get());
+    }
+    return spare.isPresent();
   }
 
   private void answer(UserId user, Hash message) throws IOException {
@@ -180,6 +272,7 @@ public final class Summoner {
 
   /** To be called every second or so. */
   public synchronized void review() throws IOException {
+    onRoles.review();
     long now = clock.millis();
     wokenMillis.values().removeIf(at -> Math.abs(now - at) >= config.repeat().toMillis() / 2);
     for (Open open : List.copyOf(byMessage.values())) {
@@ -194,7 +287,9 @@ public final class Summoner {
               && Math.abs(now - open.pagedMillis) >= PAGE_AGAIN.toMillis();
       if (wakes || pages) {
         List<UserId> silent = silentIn(open);
-        if (age > SHIFT.toMillis() || (silent.isEmpty() && onCall(open).isEmpty())) {
+        // One that its caller restates is kept for whoever is added, until the caller ends it.
+        boolean isDone = silent.isEmpty() && onCall(open).isEmpty() && open.summons.getAsOf() == 0;
+        if (age > SHIFT.toMillis() || isDone) {
           end(open);
           continue;
         }
@@ -230,7 +325,9 @@ public final class Summoner {
   public synchronized SummonsReport report(UserId asker, Hash message) {
     SummonsReport.Builder report = SummonsReport.newBuilder();
     for (UserId user : of(asker, message).map(this::silentIn).orElse(List.of())) {
-      if (!means.canWake(user)) {
+      if (means.canWake(user)) {
+        report.addWoken(user.name());
+      } else {
         report.addUnwoken(user.name());
       }
       if (factsByMessage.containsEntry(message, Fact.PAGED.key(message, user))) {
@@ -243,10 +340,15 @@ public final class Summoner {
   public synchronized Summonses calling(UserId user) {
     Summonses.Builder found = Summonses.newBuilder();
     for (Open open : byMessage.values()) {
-      if ((open.named.contains(user) || onCall(open).orElse(List.of()).contains(user))
-          && !open.caller.equals(user)
-          && !hasAnswered(open, user)) {
-        found.addOpen(open.summons.toBuilder().clearUsers().clearCaller());
+      if (mayCall(open, user) && silentIn(open).contains(user)) {
+        found.addOpen(
+            Summons.newBuilder()
+                .setMessage(open.summons.getMessage())
+                .setConversation(open.summons.getConversation())
+                .setIndex(open.summons.getIndex())
+                .setCaller(open.caller.name())
+                .setOverdue(
+                    open.role().filter(role -> onRoles.isOverdue(role, open.message)).isPresent()));
       }
     }
     return found.build();
@@ -256,19 +358,27 @@ public final class Summoner {
     return byMessage.get(message).stream().filter(it -> it.caller.equals(caller)).findAny();
   }
 
+  /** Empty unless it is a call on a role that nobody has answered. */
   private Optional<List<UserId>> onCall(Open open) {
-    String role = open.summons.getRole();
-    return role.isEmpty() ? Optional.empty() : means.calledFor(new UserId(role), open.message);
+    return open.role().flatMap(role -> onRoles.calledFor(role, open.message));
+  }
+
+  private boolean mayCall(Open open, UserId user) {
+    return open.summons.getUsersList().contains(user.name())
+        || open.summons.containsAdded(user.name())
+        || onCall(open).orElse(List.of()).contains(user);
   }
 
   private List<UserId> silentIn(Open open) {
     Optional<List<UserId>> onCall = onCall(open);
-    if (!open.summons.getRole().isEmpty() && onCall.isEmpty()) {
-      return List.of();
-    }
-    return Stream.concat(open.named.stream(), onCall.orElse(List.of()).stream())
+    Stream<UserId> called =
+        open.role().isPresent() && onCall.isEmpty()
+            ? open.summons.getBoundList().stream().map(UserId::new)
+            : Stream.concat(open.named(), onCall.orElse(List.of()).stream());
+    return called
         .distinct()
-        .filter(user -> !user.equals(open.caller) && !hasAnswered(open, user))
+        .filter(user -> !user.equals(open.caller) && !open.summons.containsReleased(user.name()))
+        .filter(user -> !hasAnswered(open, user))
         .toList();
   }
 

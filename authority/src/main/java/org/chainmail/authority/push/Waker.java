@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.chainmail.authority.notes.Notebook;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
@@ -45,7 +44,7 @@ public final class Waker implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final PushQueue queue;
-  private final BackupCalls calls;
+
   private final ArmedWakings armed;
   private final WakingPace pace;
   private final AttentionRegister attention;
@@ -70,20 +69,21 @@ public final class Waker implements AutoCloseable {
             timer,
             (asker, users) -> wakeAll(asker.name(), users),
             users -> queue.putOff(devicesOf(users)));
-    calls = new BackupCalls(notebook.notes("calls"), directory.decrees(), timer, this::wakeRota);
+
     armed = new ArmedWakings(notebook.notes("armed"), timer, this::fire);
     mentions = new Ringer(setup, setup.newSender(), PushKind.MENTION, BETWEEN_MENTIONS);
     gateway =
         paging.webhook().isEmpty()
             ? Optional.empty()
             : Optional.of(new PagingGateway(paging.webhook().get()));
-    summoner = new Summoner(paging, notebook, new Means(), InstantSource.system());
+    summoner =
+        new Summoner(paging, notebook, directory.decrees(), new Means(), InstantSource.system());
   }
 
   /** Takes up what the notes hold. */
   public void resume() throws IOException {
     queue.resume(THE_ROTA);
-    calls.resume();
+
     armed.resume();
     var _ = timer.scheduleWithFixedDelay(this::review, 1, 1, TimeUnit.SECONDS);
   }
@@ -137,20 +137,14 @@ public final class Waker implements AutoCloseable {
             asked.getSettledCount()),
         Limits.MEMBERS,
         "the number of people to wake");
-    pace.wake(asker, asked.getUsersList().stream().distinct().map(UserId::new).toList());
-    for (Wake.Call call : asked.getCallsList()) {
-      calls.take(asker, call);
-    }
+    summoner.take(asker, asked);
     for (Wake.Armed leaving : asked.getArmedList()) {
       armed.arm(asker, leaving);
     }
-    Set<Hash> settled =
-        asked.getSettledList().stream().map(Protos::hash).collect(Collectors.toSet());
-    for (Hash send : settled) {
+    for (Hash send : Protos.hashes(asked.getSettledList())) {
       armed.disarm(new ArmedWakings.Send(asker, send));
     }
-    calls.withdraw(asker, settled);
-    summoner.take(asker, asked);
+
     for (UserId user : asked.getMentionedList().stream().map(UserId::new).toList()) {
       if (!attention.isOffDuty(user)) {
         directory.phones().of(user).forEach(this::mention);
@@ -181,8 +175,13 @@ public final class Waker implements AutoCloseable {
 
   private final class Means implements Summoner.Means {
     @Override
-    public Optional<List<UserId>> calledFor(UserId role, Hash message) {
-      return calls.calledFor(role, message);
+    public void wake(UserId caller, List<UserId> users) {
+      pace.wake(caller, users);
+    }
+
+    @Override
+    public void wakeOnCall(List<UserId> users) {
+      wakeAll(THE_ROTA, users);
     }
 
     @Override
@@ -222,12 +221,8 @@ public final class Waker implements AutoCloseable {
     UserId sender = due.send().sender();
     wakeAll(sender.name(), due.users());
     for (UserId role : due.roles()) {
-      calls.open(sender, role, due.send().name());
+      summoner.callRole(sender, role, due.send().name());
     }
-  }
-
-  private void wakeRota(UserId asker, List<UserId> called) {
-    wakeAll(THE_ROTA, called.stream().filter(user -> !user.equals(asker)).toList());
   }
 
   private void wakeAll(String asker, List<UserId> users) {

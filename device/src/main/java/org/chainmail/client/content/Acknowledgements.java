@@ -1,10 +1,14 @@
 package org.chainmail.client.content;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.UserId;
 
@@ -14,14 +18,23 @@ import org.chainmail.protocol.UserId;
  * @param given each person's first, in order, its author's apart
  * @param outstanding present members, by login; nobody once the message has been corrected
  * @param departed those who owed an answer, and left or were removed without giving it
+ * @param excused those who would owe one, had its author not reached them in another way
  */
 public record Acknowledgements(
-    List<Message> given, List<UserId> outstanding, List<UserId> departed) {
+    List<Message> given, List<UserId> outstanding, List<UserId> departed, List<UserId> excused) {
   public static final Acknowledgements NONE = new Acknowledgements(List.of(), List.of(), List.of());
+
+  public Acknowledgements(List<Message> given, List<UserId> outstanding, List<UserId> departed) {
+    this(given, outstanding, departed, List.of());
+  }
 
   /** The "6" of "4 of 6". */
   public int expected() {
-    return given.size() + outstanding.size() + departed.size();
+    return given.size() + outstanding.size() + departed.size() + excused.size();
+  }
+
+  Acknowledgements calledOff() {
+    return new Acknowledgements(given, List.of(), departed, outstanding);
   }
 
   /**
@@ -29,11 +42,18 @@ public record Acknowledgements(
    * recent and someone still does.
    */
   static Acknowledgements of(
-      Message urgent, Collection<Message> answers, List<Tenure> tenures, boolean recent) {
+      Message urgent,
+      Collection<Message> answers,
+      List<Tenure> tenures,
+      boolean recent,
+      ToLongFunction<Message> position) {
     Map<UserId, Message> first = firstOfEach(urgent, answers);
     List<Tenure> readers =
         tenures.stream().filter(it -> !it.user().equals(urgent.author())).toList();
-    long openUntil = recent ? settledAt(first, readers) : urgent.index();
+    long openUntil =
+        recent
+            ? settledAt(Maps.transformValues(first, position::applyAsLong), readers)
+            : urgent.index();
     List<Tenure> silent =
         readers.stream()
             .filter(it -> it.from() <= openUntil && !first.containsKey(it.user()))
@@ -51,37 +71,48 @@ public record Acknowledgements(
             .toList());
   }
 
-  /** For a message that the first answer settles, as one to an on-call role is. */
+  /**
+   * For a message that the first answer settles, as one to an on-call role is.
+   *
+   * @param bound those who owe an answer of their own all the same
+   */
   static Acknowledgements ofAnyOne(
-      Message urgent, Collection<Message> answers, List<UserId> called) {
-    List<Message> given = List.copyOf(firstOfEach(urgent, answers).values());
+      Message urgent,
+      Collection<Message> answers,
+      List<UserId> called,
+      List<UserId> bound,
+      Set<UserId> members) {
+    Map<UserId, Message> first = firstOfEach(urgent, answers);
+    List<UserId> silent = bound.stream().filter(user -> !first.containsKey(user)).toList();
     return new Acknowledgements(
-        given,
-        called.stream()
-            .filter(user -> given.isEmpty() && !user.equals(urgent.author()))
+        List.copyOf(first.values()),
+        Stream.concat(
+                called.stream().filter(user -> first.isEmpty() && !user.equals(urgent.author())),
+                silent.stream().filter(members::contains))
+            .distinct()
             .sorted()
             .toList(),
-        List.of());
+        silent.stream().filter(user -> !members.contains(user)).sorted().toList());
   }
 
+  /** The answers are in order. */
   private static Map<UserId, Message> firstOfEach(Message urgent, Collection<Message> answers) {
     Map<UserId, Message> first = new LinkedHashMap<>();
     answers.stream()
         .filter(answer -> !answer.author().equals(urgent.author()))
-        .sorted(Comparator.comparingLong(Message::index))
         .forEach(answer -> first.putIfAbsent(answer.author(), answer));
     return first;
   }
 
-  /** The first index at which somebody had answered, and every member of that moment had. */
-  private static long settledAt(Map<UserId, Message> first, List<Tenure> readers) {
-    long at = first.values().stream().mapToLong(Message::index).min().orElse(Long.MAX_VALUE);
+  /** The first position at which somebody had answered, and every member of that moment had. */
+  private static long settledAt(Map<UserId, Long> first, List<Tenure> readers) {
+    long at = first.values().stream().reduce(Long.MAX_VALUE, Math::min);
     for (Tenure reader : readers.stream().sorted(Comparator.comparingLong(Tenure::from)).toList()) {
       if (reader.from() <= at) {
-        Message answer = first.get(reader.user());
+
         at =
             Math.max(
-                at, Math.min(reader.until(), answer == null ? Long.MAX_VALUE : answer.index()));
+                at, Math.min(reader.until(), first.getOrDefault(reader.user(), Long.MAX_VALUE)));
       }
     }
     return at;

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class Annotations {
    */
   public record Elsewhere(Optional<ConversationId> part) {}
 
+  /** A part that continues this one, with those of its members who can owe an answer. */
+  public record LaterPart(ConversationId id, Map<UserId, Access.Member> members) {}
+
   private final Corrections corrections;
   private final Function<Citation, Optional<Elsewhere>> elsewhere;
   private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
@@ -44,6 +48,7 @@ public final class Annotations {
   private final NavigableMap<Long, Message> mayBeUrgent = new TreeMap<>();
 
   private final NavigableMap<Long, MembershipChange> changes = new TreeMap<>();
+  private final Memberships later = new Memberships();
   private Map<UserId, Access.Member> members = Map.of();
   private long oldThrough = -1;
   private long knownToSuccessor = Long.MAX_VALUE;
@@ -79,6 +84,18 @@ public final class Annotations {
     if (change.cause() != MembershipChange.Cause.RECORDS_POLICY) {
       changes.put(change.index(), change);
     }
+  }
+
+  /** The same, for a change in a later part. */
+  public synchronized void addFromElsewhere(MembershipChange change) {
+    if (change.cause() != MembershipChange.Cause.RECORDS_POLICY) {
+      later.add(change);
+    }
+  }
+
+  /** The oldest first. */
+  public synchronized void setLaterParts(List<LaterPart> parts) {
+    later.setParts(parts);
   }
 
   /** For a message that is not itself annotated: one from further back, or of another part. */
@@ -132,9 +149,9 @@ public final class Annotations {
 
   /** Whether someone else took a former member out, as far as the changes that are known say. */
   public synchronized boolean wasRemoved(UserId user) {
-    return changes.descendingMap().values().stream()
+    return Stream.concat(changes.values().stream(), later.changes().stream())
         .filter(change -> change.removed().contains(user))
-        .findFirst()
+        .reduce((_, last) -> last)
         .filter(change -> !change.sender().subject().equals(user))
         .isPresent();
   }
@@ -242,23 +259,83 @@ public final class Annotations {
   }
 
   public synchronized Acknowledgements acknowledgementsOf(Message message) {
+    return callOf(message).answers();
+  }
+
+  /** The one place that decides whom a message calls. */
+  public synchronized CallState callOf(Message message) {
     if (!isUrgent(message)) {
-      return Acknowledgements.NONE;
+      return CallState.ended(Acknowledgements.NONE);
     }
-    List<Message> answers = remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, message));
     if (successorOf(message).isPresent()) {
-      return Acknowledgements.ofAnyOne(message, answers, List.of());
+      return CallState.ended(
+          Acknowledgements.ofAnyOne(message, answersTo(message), List.of(), List.of(), Set.of()));
     }
-    if (callsRole(message)) {
-      return Acknowledgements.ofAnyOne(message, answers, called(message, duty.orElseThrow()));
+    CallState call = callsRole(message) ? callOn(duty.orElseThrow(), message) : callOnEach(message);
+    return isCalledOff(message) ? CallState.ended(call.answers().calledOff()) : call;
+  }
+
+  private CallState callOnEach(Message message) {
+    Acknowledgements answers =
+        Acknowledgements.of(
+            message,
+            answersTo(message),
+            duty.isPresent()
+                ? Tenure.all(
+                    Maps.filterValues(later.present(members), Access.Member::admin), List.of())
+                : later.continuing(Tenure.all(members, changes.tailMap(message.index()).values())),
+            message.index() > oldThrough,
+            answer -> later.positionOf(Place.of(answer)));
+    return callByName(answers);
+  }
+
+  private static CallState callByName(Acknowledgements answers) {
+    List<UserId> owing = answers.outstanding();
+    return owing.isEmpty() && !answers.given().isEmpty()
+        ? CallState.ended(answers)
+        : new CallState(answers, owing, owing, Optional.empty(), false, false);
+  }
+
+  private CallState callOn(Duty role, Message message) {
+    Map<UserId, Access.Member> present = later.present(members);
+    boolean escalated = isEscalated(message);
+    List<UserId> besides = role.alsoCalledBy(message.author(), present);
+    List<UserId> called = new ArrayList<>(role.firstCalled());
+    called.addAll(besides);
+    called.addAll(escalated ? role.nextCalled() : List.of());
+    List<UserId> bound = takersOfEarlierVersions(message);
+    Acknowledgements answers =
+        Acknowledgements.ofAnyOne(message, answersTo(message), called, bound, present.keySet());
+    if (!answers.given().isEmpty()) {
+      return callByName(answers);
     }
-    return Acknowledgements.of(
-        message,
+    List<UserId> owing = answers.outstanding();
+    return new CallState(
         answers,
-        duty.isPresent()
-            ? Tenure.all(Maps.filterValues(members, Access.Member::admin), List.of())
-            : Tenure.all(members, changes.tailMap(message.index()).values()),
-        message.index() > oldThrough);
+        owing.stream().filter(user -> besides.contains(user) || bound.contains(user)).toList(),
+        owing.stream().filter(bound::contains).toList(),
+        Optional.of(role.role()),
+        escalated,
+        false);
+  }
+
+  /** They may be acting on words that no longer stand, whoever holds the role now. */
+  private List<UserId> takersOfEarlierVersions(Message call) {
+    Set<UserId> takers = new HashSet<>();
+    for (Optional<Message> version = predecessorOf(call);
+        version.isPresent();
+        version = predecessorOf(version.get())) {
+      answersTo(version.get()).forEach(answer -> takers.add(answer.author()));
+    }
+    takers.remove(call.author());
+    return List.copyOf(takers);
+  }
+
+  /** In order, with any of its author's. */
+  private List<Message> answersTo(Message call) {
+    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
+        .sorted(Comparator.comparingLong(answer -> later.positionOf(Place.of(answer))))
+        .toList();
   }
 
   /**
@@ -286,18 +363,27 @@ public final class Annotations {
 
   /** Whether its author acknowledged it, having reached people in another way. It is no answer. */
   public synchronized boolean isSettledByAuthor(Message call) {
-    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
-        .anyMatch(answer -> answer.author().equals(call.author()));
+    return answersTo(call).stream().anyMatch(answer -> answer.author().equals(call.author()));
+  }
+
+  /** A program that acknowledges all that it reads must not thereby end its own calls. */
+  private boolean isCalledOff(Message call) {
+    return answersTo(call).stream()
+        .filter(answer -> answer.author().equals(call.author()))
+        .flatMap(answer -> answer.content().stream())
+        .anyMatch(own -> own.extensions().contains(CallState.REACHED));
   }
 
   /** False if the first answer settles it, or a correction has: the silent are then not listed. */
   synchronized boolean awaitsEveryone(Message call) {
-    return successorOf(call).isEmpty() && !callsRole(call);
+    Acknowledgements answers = acknowledgementsOf(call);
+    return successorOf(call).isEmpty()
+        && (!callsRole(call) || answers.expected() > answers.given().size());
   }
 
   private boolean isAnswered(Message call) {
-    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
-        .anyMatch(answer -> !answer.author().equals(call.author()));
+    return isCalledOff(call)
+        || answersTo(call).stream().anyMatch(answer -> !answer.author().equals(call.author()));
   }
 
   /**
@@ -320,11 +406,8 @@ public final class Annotations {
 
   /** Whether it is a call on a role of this shift that stands, and that only the holder has had. */
   public synchronized boolean awaitsHolder(Message message) {
-    return callsRole(message)
-        && message.index() > oldThrough
-        && successorOf(message).isEmpty()
-        && !isEscalated(message)
-        && acknowledgementsOf(message).given().isEmpty();
+    CallState call = callOf(message);
+    return call.role().isPresent() && !call.escalated() && message.index() > oldThrough;
   }
 
   /** Those who wrote to a role are the admins there. What the others write calls them instead. */
@@ -353,15 +436,6 @@ public final class Annotations {
             .anyMatch(member -> member.admin() && member.admittedAt() == 0);
   }
 
-  private List<UserId> called(Message message, Duty role) {
-    List<UserId> called = new ArrayList<>(role.firstCalled());
-    called.addAll(role.alsoCalledBy(message.author(), members));
-    if (isEscalated(message)) {
-      called.addAll(role.nextCalled());
-    }
-    return called;
-  }
-
   /** This shift's urgent messages that a user has yet to acknowledge, oldest first. */
   public synchronized List<Message> owedBy(UserId user) {
     return recentUrgent()
@@ -372,12 +446,7 @@ public final class Annotations {
   /** A user's urgent messages of this shift that someone, or everyone, has yet to acknowledge. */
   public synchronized List<Message> awaitedBy(UserId user) {
     return recentUrgent()
-        .filter(message -> message.author().equals(user) && successorOf(message).isEmpty())
-        .filter(
-            message -> {
-              Acknowledgements answers = acknowledgementsOf(message);
-              return answers.given().isEmpty() || !answers.outstanding().isEmpty();
-            })
+        .filter(message -> message.author().equals(user) && !callOf(message).over())
         .toList();
   }
 

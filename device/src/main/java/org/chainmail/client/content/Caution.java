@@ -348,6 +348,7 @@ public sealed interface Caution {
       List<String> silent = new ArrayList<>();
       answers.outstanding().forEach(user -> silent.add(user.name()));
       answers.departed().forEach(user -> silent.add(user + " (no longer a member)"));
+      answers.excused().forEach(user -> silent.add(user + " (its sender ended the call)"));
       return silent.isEmpty() ? count : count + ", not by " + String.join(", ", silent);
     }
 

@@ -12,8 +12,9 @@ import org.chainmail.protocol.UserId;
 /**
  * One unbroken stay of a member.
  *
- * @param from the index that admitted them, or 0 if that is before all that matters
- * @param until the index that removed them, or {@link Long#MAX_VALUE}
+ * @param from the {@linkplain Memberships position} that admitted them, or 0 if that is before all
+ *     that matters
+ * @param until the position that removed them, or {@link Long#MAX_VALUE}
  */
 record Tenure(UserId user, long from, long until) {
   boolean lasts() {

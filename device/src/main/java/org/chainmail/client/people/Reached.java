@@ -6,12 +6,14 @@ import org.chainmail.protocol.UserId;
  * How far an urgent message has got with one of those whom it calls.
  *
  * @param paged whether the hospital's paging gateway has been told to call them
+ * @param unconfirmed whether they count as not woken only because the authority did not answer
  */
-public record Reached(UserId user, Stage stage, boolean paged) {
+public record Reached(UserId user, Stage stage, boolean paged, boolean unconfirmed) {
   /** The last three rest on what that person's own device signed. */
   public enum Stage {
     /**
-     * No device of theirs has said that it has it, and no push service has taken a push for one.
+     * No device of theirs has said that it has it, and no push service is known to have taken a
+     * push for one.
      */
     NOT_WOKEN("could not be woken"),
     CALLING("not reached yet"),
@@ -28,6 +30,8 @@ public record Reached(UserId user, Stage stage, boolean paged) {
 
   /** Such as "could not be woken, paged". */
   public String describe() {
-    return stage.words + (paged ? ", paged" : "");
+    return unconfirmed
+        ? "not known to have been woken, so phone"
+        : stage.words + (paged ? ", paged" : "");
   }
 }

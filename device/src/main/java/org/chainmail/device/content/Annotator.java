@@ -208,6 +208,8 @@ final class Annotator {
     if (item instanceof Message message) {
       annotations.addFromElsewhere(message);
       isDeclaredRead |= RecentMessages.declaresEarlierParts(message, me);
+    } else if (item instanceof MembershipChange change) {
+      annotations.addFromElsewhere(change);
     }
   }
 

@@ -327,15 +327,21 @@ public class ConversationReading {
     return Spans.of(0, member == null ? summary.shown() : member.admittedAt());
   }
 
+  private static Map<UserId, Access.Member> answerable(Summary part) {
+    return Maps.filterKeys(
+        part.members(), user -> !part.unconfirmed().contains(user) && !part.isOnlyKeeper(user));
+  }
+
   private Annotations annotations(Summary summary, long nowMillis) {
     annotator
         .annotations()
-        .update(
-            Maps.filterKeys(
-                summary.members(),
-                user -> !summary.unconfirmed().contains(user) && !summary.isOnlyKeeper(user)),
-            annotator.recent().oldThrough(nowMillis),
-            summary.duty());
+        .setLaterParts(
+            annotator.parts().later().stream()
+                .map(part -> new Annotations.LaterPart(part.summary.id(), answerable(part.summary)))
+                .toList());
+    annotator
+        .annotations()
+        .update(answerable(summary), annotator.recent().oldThrough(nowMillis), summary.duty());
     boolean isBackup = summary.duty().filter(role -> role.nextCalled().contains(me)).isPresent();
     annotator
         .annotations()

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Arrival;
+import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
@@ -54,6 +55,8 @@ public final class ActiveConversation
   /** What only some conversations have to do with. */
   public interface Features extends Safekeeping.Keepers {
     void onMessageToRole(Message message);
+
+    void onTold(Item item);
 
     void onUrgent(Message message, Access access);
 
@@ -367,6 +370,11 @@ public final class ActiveConversation
       // It has the successor founded as any send does, and is then dropped.
       outbox().enqueueOwn(new Control.Voided());
     }
+  }
+
+  @Override
+  public void onTold(Item item) {
+    device.features().onTold(item);
   }
 
   @Override

@@ -31,6 +31,9 @@ public final class Announcer {
     /** As listeners are told of it. */
     void onMessage(Message message);
 
+    /** Each item as listeners are told of it, and a message again if its key comes later. */
+    void onTold(Item item);
+
     /** There is more to announce than fits in a step. Call {@link #resume} in the next. */
     void onPaused();
   }
@@ -114,6 +117,7 @@ public final class Announcer {
 
   private void tellReadable(StoredEntry stored) {
     if (newReader().of(stored) instanceof Message message) {
+      events.onTold(message);
       state.listeners().tell(listener -> listener.onUnlocked(message));
     }
   }
@@ -175,6 +179,7 @@ public final class Announcer {
   }
 
   private void tell(Item item) {
+    events.onTold(item);
     switch (item) {
       case Message message -> {
         events.onMessage(message);

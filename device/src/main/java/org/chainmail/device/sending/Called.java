@@ -47,7 +47,9 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
         .build();
   }
 
-  /** For a saved urgent message, which is to go on calling. */
+  /**
+   * Keeps a saved urgent message calling until this device can show it, and so state it in full.
+   */
   public Summons summons(ConversationId part, long index, Hash entry) {
     return Summons.newBuilder()
         .setMessage(Protos.bytes(entry))
@@ -76,6 +78,12 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
     return duty.stream().map(it -> Wakes.call(it.role(), message, stage)).toList();
   }
 
+  public static Wake.Call corrected(UserId role, Hash version, Hash standing) {
+    return Wakes.call(role, version, Wake.Call.Stage.CORRECTED).toBuilder()
+        .setReplacement(Protos.bytes(standing))
+        .build();
+  }
+
   /** For an urgent message, which takes over any call that its earlier versions left open. */
   public List<Wake.Call> opened(Hash entry, List<Hash> earlier) {
     List<Wake.Call> calls = new ArrayList<>();
@@ -83,8 +91,7 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
         .ifPresent(
             called -> {
               for (Hash version : earlier) {
-                Wake.Call corrected = Wakes.call(called, version, Wake.Call.Stage.CORRECTED);
-                calls.add(corrected.toBuilder().setReplacement(Protos.bytes(entry)).build());
+                calls.add(corrected(called, version, entry));
               }
               calls.add(Wakes.call(called, entry, Wake.Call.Stage.OPENED));
             });

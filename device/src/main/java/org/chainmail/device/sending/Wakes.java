@@ -14,6 +14,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Backoff;
@@ -40,7 +41,7 @@ public final class Wakes {
           Wake.Call.Stage.ANSWERED,
           Wake.Call.Stage.PASSED_ON,
           Wake.Call.Stage.CORRECTED);
-  private static final long WORTH_WAKING_MILLIS = 3_600_000;
+  private static final long WORTH_WAKING_MILLIS = RecentMessages.SHIFT.toMillis();
 
   /** Each may name a whole ward, and together they must fit in a frame. */
   private static final int MORE_AT_ONCE = 8;
@@ -59,6 +60,17 @@ public final class Wakes {
     void onRefused(Outgoing send);
   }
 
+  /** The state of open calls, which is worked out only as the authority is asked. */
+  public interface Statements {
+    /** Whether the device should not close before it has tried to make them. */
+    boolean arePressing();
+
+    Wake due();
+
+    /** The authority has what was last due. */
+    void onTaken();
+  }
+
   private record Due(
       long sinceMillis,
       Set<UserId> users,
@@ -73,13 +85,15 @@ public final class Wakes {
   private final Steps steps;
   private final DeviceStore store;
   private final AuthorityAsker authority;
+  private final Statements statements;
   private final Task task;
   private final Backoff retries;
   private final Set<UserId> addedWhileAsking = new HashSet<>();
   private final List<Runnable> awaitingAnswer = new ArrayList<>();
   private boolean asking;
 
-  public Wakes(Steps steps, DeviceStore store, AuthorityAsker authority) {
+  public Wakes(Steps steps, DeviceStore store, AuthorityAsker authority, Statements statements) {
+    this.statements = statements;
     this.steps = steps;
     this.store = store;
     this.authority = authority;
@@ -137,14 +151,20 @@ public final class Wakes {
   /** Once the authority has been asked about everyone, whatever it answered. */
   public void beforeClosing(Runnable then) {
     awaitingAnswer.add(then);
+    if (statements.arePressing()) {
+      retries.shorten(0);
+    }
     task.soon();
   }
 
   private void ask() {
+    Due due = due(store);
+    if (due.isEmpty() && !statements.arePressing()) {
+      letClose();
+    }
     if (asking) {
       return;
     }
-    Due due = due(store);
     if (!due.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {
       due.users.clear();
       due.calls.clear();
@@ -152,9 +172,9 @@ public final class Wakes {
       due.more.clear();
       save(due);
     }
-    if (due.isEmpty() || !retries.isReady()) {
-      awaitingAnswer.forEach(Runnable::run);
-      awaitingAnswer.clear();
+    Wake stated = retries.isReady() ? statements.due() : null;
+    if (stated == null || (due.isEmpty() && stated.getSerializedSize() == 0)) {
+      letClose();
       return;
     }
     asking = true;
@@ -167,15 +187,22 @@ public final class Wakes {
         Wake.newBuilder().addAllUsers(Lists.transform(asked, UserId::name)).addAllCalls(told);
     settled.forEach(send -> wake.addSettled(Protos.bytes(send)));
     List<Wake> more = due.more.stream().limit(isAll ? MORE_AT_ONCE : 0).toList();
+    wake.mergeFrom(stated);
     more.forEach(wake::mergeFrom);
     authority.ask(
         AuthorityRequest.newBuilder().setWake(wake),
         Callback.of(_ -> onWoken(asked, told, settled, more), _ -> onFailed()));
   }
 
+  private void letClose() {
+    awaitingAnswer.forEach(Runnable::run);
+    awaitingAnswer.clear();
+  }
+
   private void onWoken(
       List<UserId> asked, List<Wake.Call> told, List<Hash> settled, List<Wake> more) {
     Due due = due(store);
+    statements.onTaken();
     more.forEach(due.more::remove);
     told.forEach(due.calls::remove);
     settled.forEach(due.settled::remove);
@@ -263,7 +290,7 @@ public final class Wakes {
     return Hash.digest(send.bytes());
   }
 
-  static Wake.Call call(UserId role, Hash message, Wake.Call.Stage stage) {
+  public static Wake.Call call(UserId role, Hash message, Wake.Call.Stage stage) {
     return Wake.Call.newBuilder()
         .setRole(role.name())
         .setMessage(Protos.bytes(message))

@@ -130,11 +130,12 @@ class CallsTest extends DisasterWard {
     }
 
     write(sister, Content.acknowledging(saying("Bed 1")));
-    assertThat(site.authority().paging().calledFor(ROLE, saying("Bed 1").hash())).isPresent();
+    assertThat(site.authority().paging().calling(doctor.user())).contains(saying("Bed 1").hash());
     write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
     world.runFor(PATIENCE.dividedBy(2));
     assertThat(calledBy("Bed 11")).containsOnly(doctor.user(), nurse.user());
 
+    suspend(sister); // Or her device would restate the call.
     toldTheAuthority.clear();
     write(doctor, Content.acknowledging(saying("Bed 11")));
     assertThat(toldTheAuthority).containsExactly(doctor.user());

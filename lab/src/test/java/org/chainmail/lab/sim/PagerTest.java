@@ -229,7 +229,8 @@ class PagerTest extends DisasterWard {
     assertThat(stages(urgent))
         .containsExactly("doctor: could not be woken, paged", "nurse: acknowledged");
 
-    post(sister, Content.acknowledging(urgent));
+    sister.run(it -> it.conversation(ward).callOff(urgent, SendWatcher.NONE));
+    settle();
     assertThat(calledInTheNext(Duration.ofMinutes(10))).isEmpty();
   }
 

@@ -10,7 +10,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import org.chainmail.authority.push.Summoner;
 import org.chainmail.authority.rota.Timekeeper;
 import org.chainmail.frames.Protos;
 import org.chainmail.lab.sim.world.Machine;
-import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.SigningKey;
@@ -71,6 +69,7 @@ public final class SimulatedPaging implements Summoner.Means {
   public final List<Hash> rung = new ArrayList<>();
 
   public final List<UserId> mentioned = new ArrayList<>();
+  public final List<UserId> woken = new ArrayList<>();
   public final List<UserId> calledAgain = new ArrayList<>();
   public final List<UserId> paged = new ArrayList<>();
 
@@ -82,12 +81,12 @@ public final class SimulatedPaging implements Summoner.Means {
       kind -> notes.computeIfAbsent(kind, _ -> new MemoryNotes(new LinkedHashMap<>()));
   private final InstantSource clock;
   private AttentionRegister attention;
-  private final Summoner summoner;
+  private Summoner summoner;
   private final Map<UserId, Timetable> timetables = new TreeMap<>();
 
   private Timekeeper timekeeper;
   private final List<Hash> unansweredPages = new ArrayList<>();
-  private final Set<Hash> endedCalls = new HashSet<>();
+
   private boolean ticks;
 
   SimulatedPaging(
@@ -100,8 +99,19 @@ public final class SimulatedPaging implements Summoner.Means {
     this.handOver = handOver;
     clock = () -> Instant.ofEpochMilli(machine.wallMillis());
     signWith(key);
+    restart();
+  }
+
+  /** As a restore from the key and a node's directory does. */
+  public void loseOpenCalls() {
+    notes.keySet().removeAll(Set.of("summonses", "summoned", "calls"));
+    restart();
+  }
+
+  /** Forgets whatever the notes do not hold about open calls. */
+  public void restart() {
     try {
-      summoner = new Summoner(CONFIG, notebook, this, clock);
+      summoner = new Summoner(CONFIG, notebook, directory.decrees(), this, clock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -155,9 +165,7 @@ public final class SimulatedPaging implements Summoner.Means {
 
   private void wake(UserId asker, Wake asked) throws IOException {
     asked.getMentionedList().forEach(user -> mentioned.add(new UserId(user)));
-    asked.getCallsList().stream()
-        .filter(it -> it.getStage() == Wake.Call.Stage.ANSWERED)
-        .forEach(it -> endedCalls.add(Protos.hash(it.getMessage())));
+
     summoner.take(asker, asked);
     startTicking();
   }
@@ -198,14 +206,21 @@ public final class SimulatedPaging implements Summoner.Means {
     };
   }
 
-  /** Only the holder: passing a call on to the backup is left to the devices here. */
+  /** The messages for which a user is being called. */
+  public List<Hash> calling(UserId user) {
+    return summoner.calling(user).getOpenList().stream()
+        .map(it -> Protos.hash(it.getMessage()))
+        .toList();
+  }
+
   @Override
-  public Optional<List<UserId>> calledFor(UserId role, Hash message) {
-    return directory
-        .decrees()
-        .duty(role)
-        .filter(_ -> !endedCalls.contains(message))
-        .map(Duty::firstCalled);
+  public void wake(UserId caller, List<UserId> users) {
+    woken.addAll(users);
+  }
+
+  @Override
+  public void wakeOnCall(List<UserId> users) {
+    woken.addAll(users);
   }
 
   @Override

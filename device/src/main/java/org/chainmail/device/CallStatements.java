@@ -1,0 +1,84 @@
+package org.chainmail.device;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
+import org.chainmail.device.sending.Called;
+import org.chainmail.device.sending.Wakes;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Summons;
+import org.chainmail.wire.authority.Wake;
+
+/** Puts a {@link CallState} in the authority's terms. */
+record CallStatements(DeviceParts parts) {
+  /** All that the authority need know of a call, whatever it has heard before. */
+  Wake of(Message message, Annotations annotations, long ageMillis) {
+    CallState call = annotations.callOf(message);
+    Wake.Builder statement = ofItsRole(message, annotations);
+    if (call.over()) {
+      return statement.addAnswered(Protos.bytes(message.hash())).build();
+    }
+    return statement
+        .addSummonses(
+            Summons.newBuilder()
+                .setMessage(Protos.bytes(message.hash()))
+                .setConversation(Protos.bytes(message.conversation()))
+                .setIndex(message.index())
+                .setCaller(message.author().name())
+                .setAsOf(position(message.conversation(), newest(message.conversation()).shown()))
+                .setAgeMs(ageMillis)
+                .addAllUsers(Lists.transform(call.named(), UserId::name))
+                .setRole(call.role().map(UserId::name).orElse(""))
+                .addAllBound(
+                    call.role().isEmpty() ? List.of() : Lists.transform(call.bound(), UserId::name))
+                .setOverdue(call.escalated()))
+        .build();
+  }
+
+  /** Empty unless it may have called a role, and no longer does. */
+  Wake.Builder ofItsRole(Message message, Annotations annotations) {
+    Wake.Builder statement = Wake.newBuilder();
+    Duty duty = newest(message.conversation()).duty().orElse(null);
+    if (duty == null || annotations.callOf(message).role().isPresent()) {
+      return statement;
+    }
+    // Its patience is carried on first, in case the device that corrected it has yet to say so.
+    annotations
+        .unansweredAs(message)
+        .filter(standing -> annotations.callOf(standing).role().isPresent())
+        .ifPresent(
+            standing ->
+                statement.addCalls(Called.corrected(duty.role(), message.hash(), standing.hash())));
+    return statement.addCalls(Wakes.call(duty.role(), message.hash(), Wake.Call.Stage.ANSWERED));
+  }
+
+  /** That this user is to be left alone, until a later statement names them. */
+  Wake withdrawalFrom(Summons call) {
+    ConversationId part = Protos.conversation(call.getConversation());
+    return Wake.newBuilder()
+        .addSummonses(
+            call.toBuilder()
+                .setWithdrawn(true)
+                .setAsOf(position(part, newest(part).head().index())))
+        .build();
+  }
+
+  /** The newest part that continues one, and that this device has anything of. */
+  Summary newest(ConversationId part) {
+    return Lists.reverse(parts.wardParts.line(part)).stream()
+        .map(id -> new ConversationHistory(id, parts).summary())
+        .filter(it -> it.head().index() >= 0 || it.id().equals(part))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long position(ConversationId part, long indexInNewest) {
+    return CallState.position(parts.wardParts.line(part).indexOf(newest(part).id()), indexInNewest);
+  }
+}

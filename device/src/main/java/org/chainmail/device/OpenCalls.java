@@ -1,0 +1,280 @@
+package org.chainmail.device;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Place;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.RecentMessages;
+import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.wire.authority.Wake;
+
+/**
+ * Decides when the authority is told the state of this shift's open calls. The user's own are
+ * stated after each change, and now and then in case the authority has lost them. Other people's
+ * are stated when this device adds someone, since their authors may be offline.
+ */
+final class OpenCalls implements Wakes.Statements {
+  private static final String NOTE = "open-calls";
+  private static final int MOST_OWN = 1000;
+  private static final int MOST_OF_OTHERS = 200;
+
+  /** So that a ward's answers are stated together. */
+  private static final long GATHERING_MILLIS = 2000;
+
+  private static final long SOONEST_AGAIN_MILLIS = 30_000;
+  private static final long LATEST_AGAIN_MILLIS = 300_000;
+  private static final int MOST_AT_ONCE = 100;
+  private static final int MOST_BYTES_AT_ONCE = 128 << 10;
+
+  /**
+   * @param pressing whether this device has changed it, and so says that at once and before closing
+   */
+  private record Watched(
+      Place place, long sinceMillis, boolean own, boolean pressing, long dueMillis) {
+    static Watched read(Decoder in) {
+      return new Watched(
+          new Place(ConversationId.read(in), in.u64()),
+          in.u64(),
+          in.u8() == 1,
+          in.u8() == 1,
+          in.u64());
+    }
+
+    void write(Encoder out) {
+      place.part().write(out).u64(place.index()).u64(sinceMillis);
+      out.u8(own ? 1 : 0).u8(pressing ? 1 : 0).u64(dueMillis);
+    }
+
+    Watched due(boolean pressing, long atMillis) {
+      return new Watched(place, sinceMillis, own, pressing, atMillis);
+    }
+
+    /** A longer wait than any that is set means that the clock has been put back. */
+    long waitMillis(long now) {
+      return pressing || dueMillis - now > LATEST_AGAIN_MILLIS ? 0 : Math.max(0, dueMillis - now);
+    }
+  }
+
+  private final DeviceParts parts;
+  private final CallStatements statements;
+  private final Task task;
+  private final Map<ConversationId, ConversationReading> readings = new HashMap<>();
+
+  /** Those that are being stated and have not changed since, and whether each is over. */
+  private final Map<Place, Boolean> beingStated = new HashMap<>();
+
+  OpenCalls(DeviceParts parts, Runnable onDue) {
+    this.parts = parts;
+    statements = new CallStatements(parts);
+    task = parts.steps.task(onDue);
+  }
+
+  static boolean areWatched(DeviceStore store) {
+    return stored(store).stream().anyMatch(it -> it.own || it.pressing);
+  }
+
+  /** Costs nothing for plain text. */
+  static boolean concern(Item item) {
+    return !(item instanceof Message message)
+        || mayCall(message)
+        || message
+            .payload()
+            .flatMap(Content::citationIn)
+            .filter(it -> it.kind() != Citation.Kind.REPLY)
+            .isPresent();
+  }
+
+  /** A correction may keep the urgency of a version that it did not know of. */
+  private static boolean mayCall(Message message) {
+    return message
+        .payload()
+        .filter(it -> Content.isUrgent(it) || Content.versionIn(it).isPresent())
+        .isPresent();
+  }
+
+  void onTold(Item item) {
+    boolean isOwnAct = item.sender().id().equals(parts.setup.signer().certificate().id());
+    boolean adds =
+        item instanceof MembershipChange change
+            && !change.newcomers().isEmpty()
+            && change.cause() == MembershipChange.Cause.CHOSEN;
+    List<ConversationId> ward = new ConversationHistory(item.conversation(), parts).parts();
+    if (!isNewCall(item)) {
+      change(
+          it ->
+              ward.contains(it.place.part()) && (it.own || (isOwnAct && adds))
+                  ? changed(it, isOwnAct)
+                  : it);
+    }
+    if (item instanceof Message message && mayCall(message)) {
+      watch(message, isOwnAct);
+    }
+  }
+
+  private static boolean isNewCall(Item item) {
+    return item instanceof Message message
+        && message.content().filter(it -> it.urgent() && it.corrects().isEmpty()).isPresent();
+  }
+
+  /** Also for one of the user's own, if the authority is not calling all who owe it an answer. */
+  void watch(Message message, boolean pressing) {
+    long now = now();
+    boolean own = message.author().equals(parts.user());
+    Watched fresh =
+        new Watched(
+            Place.of(message),
+            Math.min(message.newsSinceMillis(), now),
+            own,
+            pressing,
+            now + SOONEST_AGAIN_MILLIS);
+    if (isOld(fresh)) {
+      return;
+    }
+    List<Watched> all = new ArrayList<>(stored(parts.store));
+    all.removeIf(it -> it.place.equals(fresh.place) || isOld(it));
+    List<Watched> alike = all.stream().filter(it -> it.own == own).toList();
+    if (alike.size() >= (own ? MOST_OWN : MOST_OF_OTHERS)) {
+      all.remove(alike.getFirst());
+    }
+    all.add(fresh);
+    save(all);
+    if (own) {
+      task.inNextStep();
+    }
+  }
+
+  private Watched changed(Watched watched, boolean byThisDevice) {
+    beingStated.remove(watched.place);
+    task.inNextStep();
+    return watched.due(
+        watched.pressing || byThisDevice, Math.min(watched.dueMillis, now() + GATHERING_MILLIS));
+  }
+
+  @Override
+  public boolean arePressing() {
+    return stored(parts.store).stream().anyMatch(Watched::pressing);
+  }
+
+  @Override
+  public Wake due() {
+    long now = now();
+    Wake.Builder all = Wake.newBuilder();
+    Set<Watched> needless = new HashSet<>();
+    int bytes = 0;
+    beingStated.clear();
+    for (Watched watched : mostPressingFirst()) {
+      if (isOld(watched)) {
+        needless.add(watched);
+      } else if (watched.waitMillis(now) > 0) {
+        task.in(watched.waitMillis(now));
+      } else if (!watched.pressing && !parts.readiness.isCaughtUp()) {
+        task.in(GATHERING_MILLIS); // It may have been answered meanwhile.
+      } else if (beingStated.size() < MOST_AT_ONCE && bytes < MOST_BYTES_AT_ONCE) {
+        Wake statement = state(watched);
+        all.mergeFrom(statement);
+        bytes += statement.getSerializedSize();
+        if (!beingStated.containsKey(watched.place)) {
+          needless.add(watched);
+        }
+      }
+    }
+    if (!needless.isEmpty()) {
+      save(stored(parts.store).stream().filter(it -> !needless.contains(it)).toList());
+    }
+    return all.build();
+  }
+
+  private List<Watched> mostPressingFirst() {
+    return stored(parts.store).stream()
+        .filter(it -> it.own || it.pressing)
+        .sorted(Comparator.comparingLong(it -> it.pressing ? 0 : it.dueMillis))
+        .toList();
+  }
+
+  /** Empty if this device has nothing to say of it, now or later. */
+  private Wake state(Watched watched) {
+    ConversationId id = watched.place.part();
+    ConversationHistory part = new ConversationHistory(id, parts);
+    Message message = part.messageAt(watched.place.index()).orElse(null);
+    if (message == null
+        || !(watched.pressing || statements.newest(id).members().containsKey(parts.user()))) {
+      return Wake.getDefaultInstance();
+    }
+    Annotations annotations =
+        readings
+            .computeIfAbsent(id, _ -> new ConversationReading(parts.user(), part))
+            .annotationsSince(message.index(), part.summary());
+    if (message.payload().filter(it -> !Content.isUrgent(it)).isPresent()
+        && annotations.asRecorded(message).content().filter(Content::urgent).isEmpty()) {
+      return Wake.getDefaultInstance();
+    }
+    beingStated.put(watched.place, annotations.callOf(message).over());
+    return statements.of(message, annotations, Math.max(0, now() - watched.sinceMillis));
+  }
+
+  @Override
+  public void onTaken() {
+    if (!beingStated.isEmpty()) {
+      save(
+          stored(parts.store).stream()
+              .filter(it -> !beingStated.getOrDefault(it.place, false))
+              .map(it -> beingStated.containsKey(it.place) ? rested(it) : it)
+              .toList());
+      beingStated.clear();
+    }
+  }
+
+  private Watched rested(Watched stated) {
+    long now = now();
+    return stated.due(
+        false,
+        now
+            + Math.clamp(
+                (now - stated.sinceMillis) / 10, SOONEST_AGAIN_MILLIS, LATEST_AGAIN_MILLIS));
+  }
+
+  private boolean isOld(Watched watched) {
+    return now() - watched.sinceMillis > RecentMessages.SHIFT.toMillis();
+  }
+
+  private long now() {
+    return parts.clock.now().hospitalMillis();
+  }
+
+  private void change(UnaryOperator<Watched> change) {
+    List<Watched> before = stored(parts.store);
+    List<Watched> after = before.stream().map(change).toList();
+    if (!after.equals(before)) {
+      save(after);
+    }
+  }
+
+  private static List<Watched> stored(DeviceStore store) {
+    return store.note(NOTE, in -> in.list(Watched::read)).orElse(List.of());
+  }
+
+  private void save(List<Watched> all) {
+    parts.store.putNote(NOTE, new Encoder().list(all, Watched::write).toBytes());
+    readings
+        .keySet()
+        .retainAll(
+            new HashSet<>(all.stream().filter(Watched::own).map(it -> it.place.part()).toList()));
+  }
+}

@@ -1,0 +1,287 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.people.Reached;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedPaging;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.PushSubscription;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Those whom the authority calls are exactly those who owe an answer. The sister calls her ward, or
+ * a role which the doctor holds and of which the nurse is the backup.
+ */
+class WhoIsCalledTest extends DisasterWard {
+  private static final UserId ROLE = new UserId("@cardiology");
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final SimulatedPaging paging = site.authority().paging();
+  private SimulatedDevice locum;
+  private ConversationId thread;
+
+  @BeforeEach
+  void listTheRole() {
+    site.openDesk();
+    // A device is told of the authority when it connects.
+    List.of(sister, doctor, nurse).forEach(device -> device.cutFrom(ServerRole.RELAY));
+    locum = enrol("locum");
+    site.authority()
+        .listRole(
+            ROLE, List.of(doctor.user(), nurse.user(), locum.user()), (int) PATIENCE.toSeconds());
+    handOver(doctor, nurse);
+    thread = await(sister, (it, result) -> it.roles().writeTo(ROLE, result));
+    settle();
+  }
+
+  @Test
+  void aNewcomerIsWokenThoughTheSenderIsOffline() {
+    post(doctor, Content.of("Bed 4").asUrgent());
+    suspend(doctor);
+    paging.woken.clear();
+
+    add(locum);
+
+    assertThat(paging.woken).containsExactly(locum.user());
+    assertThat(calledSoon()).containsOnly(sister.user(), nurse.user(), locum.user());
+  }
+
+  @Test
+  void someoneWhoWasRemovedAndLookedIsCalledAgainOnceSheIsBack() {
+    post(doctor, Content.of("Bed 4").asUrgent());
+    suspend(doctor);
+    remove(nurse);
+    look(nurse);
+    assertThat(calledSoon()).containsOnly(sister.user());
+
+    add(nurse);
+
+    assertThat(calledSoon()).containsOnly(sister.user(), nurse.user());
+  }
+
+  @Test
+  void aBackupWhoLooksIsAskedToAnswerAndIsStillCalled() {
+    sister.machine().shiftClock(100_000);
+    Message call = call(thread, Content.of("Bed 4").asUrgent());
+    world.runFor(PATIENCE);
+    assertThat(paging.woken).contains(nurse.user());
+
+    look(nurse);
+
+    assertThat(from(call, nurse).owedBy(nurse.user())).hasSize(1);
+    assertThat(calledSoon()).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
+  void whoeverTookACallOwesAnAnswerToItsCorrectionWhoeverElseAnswers() {
+    Message first = call(thread, Content.of("digoxin 5 mg").asUrgent());
+    acknowledge(doctor, first);
+    handOver(locum, nurse);
+    paging.woken.clear();
+
+    Message second = call(thread, Content.of("digoxin 0.5 mg").correcting(first));
+    suspend(sister);
+    acknowledge(locum, second);
+
+    assertThat(paging.woken).containsOnly(doctor.user(), locum.user());
+    assertThat(from(second, doctor).owedBy(doctor.user())).hasSize(1);
+    assertThat(calledSoon()).containsOnly(doctor.user());
+  }
+
+  @Test
+  void aCallerWhoHasReachedThemEndsTheCallForAll() {
+    for (ConversationId where : List.of(ward, thread)) {
+      Message call = call(where, Content.of("Bed 4").asUrgent());
+      callOff(call);
+      world.runFor(PATIENCE);
+      assertThat(from(call, doctor).owedBy(doctor.user())).isEmpty();
+      assertThat(from(call, nurse).acknowledgementsOf(call).excused()).contains(doctor.user());
+      assertThat(from(call, nurse).isEscalated(call)).isFalse();
+    }
+
+    assertThat(calledSoon()).isEmpty();
+  }
+
+  @Test
+  void anAuthorityThatHasLostItsCallsIsToldAgainAndMeanwhileTheCallerIsNotMisled() {
+    suspend(doctor);
+    look(nurse);
+    acknowledge(nurse, call(ward, Content.of("Bed 4").asUrgent()));
+    Message onRole = call(thread, Content.of("Bed 5").asUrgent());
+    world.runFor(Duration.ofSeconds(10));
+
+    paging.loseOpenCalls();
+
+    List<Reached> shown = await(sister, (it, result) -> it.reaching().of(onRole, result));
+    assertThat(shown).extracting(Reached::stage).containsOnly(Reached.Stage.NOT_WOKEN);
+    assertThat(calledSoon()).contains(doctor.user());
+    assertThat(paging.calling(doctor.user())).hasSize(2);
+    assertThat(paging.calling(nurse.user())).isSubsetOf(onRole.hash());
+  }
+
+  @Test
+  void aCallOutlastsAnHourWithoutTheAuthorityDuringWhichTheCallerIsToldToPhone() {
+    suspend(doctor, nurse);
+    sister.setLie(ServerRole.AUTHORITY, _ -> List.of());
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    world.runFor(Duration.ofSeconds(10));
+    List<Reached> shown = await(sister, (it, result) -> it.reaching().of(call, result));
+    assertThat(shown).hasSize(2).allMatch(it -> it.describe().contains("phone"));
+
+    sister.machine().shiftClock(Duration.ofMinutes(65).toMillis());
+    world.runFor(Duration.ofMinutes(2));
+    paging.loseOpenCalls();
+    sister.setLie(ServerRole.AUTHORITY, List::of);
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(paging.calling(doctor.user())).containsExactly(call.hash());
+  }
+
+  @Test
+  void aCallFromBeforeARestoreGoesByTheMembersOfToday() {
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    restoreAndGoOn();
+    acknowledge(nurse, call);
+
+    add(locum);
+    remove(doctor);
+
+    Acknowledgements answers = from(call, sister).acknowledgementsOf(call);
+    assertThat(answers.outstanding()).containsExactly(locum.user());
+    assertThat(answers.departed()).containsExactly(doctor.user());
+    look(locum);
+    assertThat(calledSoon()).containsOnly(locum.user());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void thoseWhoAreWokenAreExactlyThoseWhoOweAnAnswer(long seed) {
+    Random random = new Random(seed);
+    List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
+    List<Message> calls = new ArrayList<>();
+    calls.add(call(thread, Content.of("first").asUrgent()));
+    List<Integer> steps = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      Collections.shuffle(staff, random);
+      SimulatedDevice one = staff.getFirst();
+      Message call = calls.get(calls.size() - 1 - random.nextInt(Math.min(3, calls.size())));
+      steps.add(random.nextInt(13));
+      switch (steps.getLast()) {
+        case 0 -> calls.add(call(ward, Content.of("call " + i).asUrgent()));
+        case 1 -> calls.add(call(thread, Content.of("call " + i).asUrgent()));
+        case 2, 3 -> acknowledge(one, call);
+        case 4 -> calls.add(call(call.conversation(), Content.of("call " + i).correcting(call)));
+        case 5 -> add(one);
+        case 6 -> remove(one);
+        case 7 -> handOver(one, staff.getLast());
+        case 8 ->
+            (random.nextBoolean() ? one : sister)
+                .machine()
+                .shiftClock(random.nextLong(-100_000, 100_000));
+        case 9 -> paging.loseOpenCalls();
+        case 10 -> paging.restart();
+        case 11 -> look(one);
+        default -> callOff(call);
+      }
+      if (i % 6 == 5) {
+        world.runFor(Duration.ofMinutes(2));
+        for (Message each : calls) {
+          assertThat(
+                  staff.stream()
+                      .map(SimulatedDevice::user)
+                      .filter(it -> paging.calling(it).contains(each.hash())))
+              .as("those called for '%s' after steps %s", words(each), steps)
+              .containsExactlyInAnyOrderElementsOf(owing(each));
+        }
+      }
+    }
+    paging.calledAgain.clear();
+    world.runFor(Duration.ofMinutes(6));
+    Set<UserId> owing = new HashSet<>();
+    calls.forEach(each -> owing.addAll(owing(each)));
+    assertThat(Set.copyOf(paging.calledAgain)).isEqualTo(owing);
+  }
+
+  private List<UserId> owing(Message call) {
+    return from(call, sister).acknowledgementsOf(call).outstanding();
+  }
+
+  private Message call(ConversationId where, Content content) {
+    post(sister, where, content, PATIENT);
+    return messagesOn(sister, where).stream()
+        .filter(it -> words(it).equals(content.text()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void acknowledge(SimulatedDevice device, Message call) {
+    if (now(device, it -> it.conversation(call.conversation()).summary()).isPresent()) {
+      post(device, call.conversation(), Content.acknowledging(call), PATIENT);
+    }
+  }
+
+  private void callOff(Message call) {
+    sister.run(it -> it.conversation(call.conversation()).callOff(call, SendWatcher.NONE));
+    settle();
+  }
+
+  private void add(SimulatedDevice newcomer) {
+    change(
+        sister, new Control.Members(List.of(), List.of(new Control.Seat(newcomer.user(), false))));
+  }
+
+  private void remove(SimulatedDevice member) {
+    change(sister, new Control.Members(List.of(member.user()), List.of()));
+  }
+
+  private void handOver(SimulatedDevice holder, SimulatedDevice backup) {
+    Head last = thread == null ? Head.ZERO : summaryOn(sister, thread).duty().orElseThrow().head();
+    site.authority()
+        .handOver(
+            Handover.Request.sign(
+                ROLE,
+                last,
+                holder.user(),
+                Optional.of(backup.user()),
+                now(holder, DeviceCore::signer)));
+    settle();
+  }
+
+  /** As the page does when it is opened. */
+  private void look(SimulatedDevice phone) {
+    this.<Done>await(
+        phone,
+        (it, done) ->
+            it.wakeThrough(PushSubscription.newBuilder().setEveryMessage(true).build(), done));
+    settle();
+  }
+
+  private List<UserId> calledSoon() {
+    paging.calledAgain.clear();
+    world.runFor(Duration.ofSeconds(100));
+    return paging.calledAgain;
+  }
+}

@@ -13,7 +13,6 @@ final class TrustNews {
 
   void onFork(Evidence evidence) {
     parts.findings.forked(evidence);
-    parts.findings.heads().rounds().announce(evidence.conversation());
   }
 
   /** What it went on to hear it might misread. Offline, it keeps all that it has yet to send. */

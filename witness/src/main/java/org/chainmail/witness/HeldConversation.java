@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ final class HeldConversation {
   private @Nullable Evidence evidence;
   private @Nullable Receipt lost;
   private boolean sawBadSignature;
+  private long lowestUntoldHead = Long.MAX_VALUE;
 
   HeldConversation(ConversationId conversation) {
     this.conversation = conversation;
@@ -147,6 +150,9 @@ final class HeldConversation {
       return false;
     }
     heads = next;
+    if (!next.isEmpty() && index < next.getFirst().index()) {
+      lowestUntoldHead = Math.min(lowestUntoldHead, index);
+    }
     prefixes.addAll(proved);
     prefixes.subList(0, Math.max(0, prefixes.size() - REMEMBERED_PREFIXES)).clear();
     return true;
@@ -259,9 +265,40 @@ final class HeldConversation {
     return notice.setSignatureWanted(wanted).build();
   }
 
-  /** What a former member is told. */
-  Notice partingNotice(Seating.Seat seat) {
-    return bareNotice().setRemoved(true).setIndex(Math.max(0, seat.index())).build();
+  /**
+   * What a former member is told. They may be a member still on another branch, or the only holder
+   * of this one. So they must prove the heads below their own, which tell them nothing later.
+   *
+   * @param shown the index of a head that they have just posted, or -1
+   */
+  Notice partingNotice(UserId user, long shown, LongFunction<Optional<Hash>> removalAt) {
+    long index = seating.seats().getOrDefault(user, Seating.Seat.UNPROVED).index();
+    Notice.Builder notice = bareNotice().setRemoved(true).setIndex(Math.max(0, index));
+    if (index > 0) {
+      removalAt.apply(index).ifPresent(hash -> notice.setRemoval(Protos.bytes(hash)));
+    }
+    long reach = Math.max(shown, reachOf(user));
+    heads.stream().map(Held::index).filter(at -> at < reach).forEach(notice::addUnresolved);
+    return notice.build();
+  }
+
+  private long reachOf(UserId former) {
+    return heads.stream()
+        .filter(held -> held.poster.equals(former))
+        .mapToLong(Held::index)
+        .reduce(seating.seats().getOrDefault(former, Seating.Seat.UNPROVED).index(), Math::max);
+  }
+
+  /** The former members for whom there is news since the last call. */
+  List<UserId> takeFormerToTell() {
+    Set<UserId> justRemoved = seating.takeUntold();
+    long lowest = lowestUntoldHead;
+    lowestUntoldHead = Long.MAX_VALUE;
+    return (isForked() || lowest < Long.MAX_VALUE ? seating.seats().keySet() : justRemoved)
+        .stream()
+            .filter(seating::isRemoved)
+            .filter(user -> isForked() || justRemoved.contains(user) || lowest < reachOf(user))
+            .toList();
   }
 
   private Notice.Builder bareNotice() {

@@ -7,13 +7,17 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.frames.Protos;
@@ -161,7 +165,7 @@ final class PartitionOwner {
         errand -> {
           switch (errand.getKindCase()) {
             case REPORT, EVIDENCE -> {
-              var _ = take(new UserId(errand.getUser()), errand, _ -> {});
+              var _ = take(new UserId(errand.getUser()), errand, (_, _) -> {});
             }
             case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
             case MARK -> standing.onMark(source, errand.getMark());
@@ -206,7 +210,7 @@ final class PartitionOwner {
       case PLEDGE ->
           datings.onPledge(from.user(), Protos.hash(errand.getDevice()), errand.getPledge());
       case REPORT, EVIDENCE ->
-          take(from.user(), errand, held -> tell(from, held))
+          take(from.user(), errand, (held, shown) -> tell(from, held, shown))
               .ifPresent(id -> feeds.pass(id, errand));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
       case COPY, MARK, KIND_NOT_SET -> {}
@@ -234,7 +238,7 @@ final class PartitionOwner {
 
   /** Gives the conversation if the errand changed anything in it. */
   private Optional<ConversationId> take(
-      UserId user, Errand errand, Consumer<HeldConversation> onOutOfDate) {
+      UserId user, Errand errand, ObjLongConsumer<HeldConversation> onOutOfDate) {
     return errand.hasReport()
         ? onReport(user, errand, onOutOfDate)
         : onEvidence(user, Evidence.decode(errand.getEvidence().toByteArray()));
@@ -290,7 +294,7 @@ final class PartitionOwner {
   }
 
   private Optional<ConversationId> onReport(
-      UserId user, Errand errand, Consumer<HeldConversation> onOutOfDate) {
+      UserId user, Errand errand, ObjLongConsumer<HeldConversation> onOutOfDate) {
     if (!errand.getCertificate().isEmpty()) {
       store.certificates().keep(Certificate.decode(errand.getCertificate().toByteArray()));
     }
@@ -336,8 +340,12 @@ final class PartitionOwner {
     }
     if (news) {
       holdings.save(held, wasForked);
-    } else if (!crossed && !report.getReceipt().isEmpty()) {
-      onOutOfDate.accept(held);
+    }
+    if (held.seating().isRemoved(user)) { // No announcement answers a former member.
+      storeChanged();
+      onOutOfDate.accept(held, receipt.head().index());
+    } else if (!news && !crossed && !report.getReceipt().isEmpty()) {
+      onOutOfDate.accept(held, receipt.head().index());
     }
     return news || kept ? Optional.of(held.conversation()) : Optional.empty();
   }
@@ -415,15 +423,22 @@ final class PartitionOwner {
     if (!standing.ownership().isPaired() || subscribers.served().covers(held.conversation())) {
       subscribers.tell(held.conversation(), seating.audience(), held.notice(), atOnce, true);
     }
-    Set<UserId> justRemoved = seating.takeUntold();
-
-    for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
-      Seating.Seat seat = seating.seats().get(user);
-      if (seat != null && seat.removed()) {
-        long[] former = {Subscribers.keyOf(user)};
-        subscribers.tell(held.conversation(), former, held.partingNotice(seat), atOnce, false);
-      }
+    LongFunction<Optional<Hash>> removals = removalsIn(held);
+    for (UserId user : held.takeFormerToTell()) {
+      long[] former = {Subscribers.keyOf(user)};
+      Notice notice = held.partingNotice(user, -1, removals);
+      subscribers.tell(held.conversation(), former, notice, atOnce, false);
     }
+  }
+
+  /** It reads each once, since one entry may remove thousands. */
+  private LongFunction<Optional<Hash>> removalsIn(HeldConversation held) {
+    ConversationId id = held.conversation();
+    Map<Long, Optional<Hash>> read = new HashMap<>();
+    return index ->
+        read.computeIfAbsent(
+            index,
+            at -> store.rosterProof(id, at).map(it -> RosterChange.provedBy(it, id).head().hash()));
   }
 
   private void solicitFor(UserId asker, HeldConversation held) {
@@ -468,20 +483,22 @@ final class PartitionOwner {
           || held.isForked()
           || !held.seating().isRemoved(user)
           || store.wasRemovedSince(since, conversation, user)) {
-        noticeFor(user, held).ifPresent(notice -> link.send(to, notice));
+        noticeFor(user, held, -1).ifPresent(notice -> link.send(to, notice));
       }
     }
     link.endListing(to, resumes);
     return known.size();
   }
 
-  private static void tell(Subscribers.Subscriber to, HeldConversation held) {
-    noticeFor(to.user(), held).ifPresent(to::send);
+  private void tell(Subscribers.Subscriber to, HeldConversation held, long shown) {
+    noticeFor(to.user(), held, shown).ifPresent(to::send);
   }
 
-  private static Optional<Dispatch.Builder> noticeFor(UserId user, HeldConversation held) {
+  private Optional<Dispatch.Builder> noticeFor(UserId user, HeldConversation held, long shown) {
     return Optional.ofNullable(held.seating().seats().get(user))
-        .map(seat -> seat.removed() ? held.partingNotice(seat) : held.notice())
+        .map(
+            seat ->
+                seat.removed() ? held.partingNotice(user, shown, removalsIn(held)) : held.notice())
         .map(notice -> Dispatch.newBuilder().setNotice(notice.toByteString()));
   }
 
@@ -545,7 +562,7 @@ final class PartitionOwner {
       }
       solicitFor(to.user(), held);
     }
-    tell(to, held);
+    tell(to, held, -1);
     to.send(Dispatch.newBuilder().setDossier(dossier.build().toByteString()).setUrgent(true));
   }
 }

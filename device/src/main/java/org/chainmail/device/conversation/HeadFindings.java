@@ -274,7 +274,11 @@ public final class HeadFindings implements Chains {
 
   @Override
   public void forked(Evidence evidence) {
-    conversations.review(evidence.conversation()).state.freeze(evidence);
+    ConversationState state = conversations.review(evidence.conversation()).state;
+    if (!state.view().standing().isForked()) {
+      state.freeze(evidence);
+      heads.rounds().announce(state.id()); // The other side may have no other way to learn of it.
+    }
   }
 
   @Override

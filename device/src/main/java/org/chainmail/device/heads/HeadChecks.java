@@ -27,7 +27,6 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
-import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.HeadCode;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.wire.relay.ProvenEntry;
@@ -285,11 +284,7 @@ public final class HeadChecks {
   private void conclude(
       Chain chain, HeadCode code, Optional<PrefixProof> fromRelay, Callback<Compared> result) {
     try {
-      Compared compared = comparer.answer(chain, code, fromRelay);
-      if (compared.verdict() instanceof Comparison.Forked) {
-        rounds.announce(code.conversation());
-      }
-      result.accept(compared);
+      result.accept(comparer.answer(chain, code, fromRelay));
     } catch (MalformedException e) {
       result.fail(new ChainmailException(String.valueOf(e.getMessage()), e));
     }

@@ -364,7 +364,7 @@ final class Reconciler {
       }
       return true;
     }
-    if (held.getRemoved() && (chain == null || !chain.access().isMember(self))) {
+    if (held.getRemoved() && (chain == null || hasParted(chain, held))) {
       return true;
     }
     long own = chain == null ? -1 : chain.receipt().head().index();
@@ -387,6 +387,17 @@ final class Reconciler {
       }
     }
     return true;
+  }
+
+  /** Whether the user is out by this chain too, on the same branch, with no head left to prove. */
+  private boolean hasParted(Chain chain, Notice held) {
+    long index = held.getIndex();
+    return !chain.access().isMember(self)
+        && held.getUnresolvedCount() == 0
+        && (held.getRemoval().isEmpty()
+            || (index >= chain.oldestIndex()
+                && index <= chain.receipt().head().index()
+                && Protos.bytes(chain.link(index).hash()).equals(held.getRemoval())));
   }
 
   private Report withRulings(ConversationId conversation, Report report, Notice held) {

@@ -35,6 +35,7 @@ final class AgreementWithJvm {
       case "chacha" -> HEX.formatHex(Primitives.chaChaPolyEncrypt(KEY, NONCE, INFO, PLAIN));
       case "aes" -> HEX.formatHex(Primitives.aesGcmEncrypt(KEY, NONCE, INFO, PLAIN));
       case "collections" -> CollectionStories.tell();
+      case "texts" -> TextStories.tell();
       case "sealed" -> HEX.formatHex(sealed());
       case "frames" ->
           frames().stream().map(it -> HEX.formatHex(it.toByteArray())).toList().toString();
@@ -69,9 +70,18 @@ final class AgreementWithJvm {
 
   @Test
   void collectionsAndStreamsBehaveTheSame() {
-    Iterator<String> jvm = Splitter.on('\n').split(Suite.ask("collections")).iterator();
+    compareLines("collections");
+  }
+
+  @Test
+  void textOfEveryLengthComesOutTheSame() {
+    compareLines("texts");
+  }
+
+  private static void compareLines(String stories) {
+    Iterator<String> jvm = Splitter.on('\n').split(Suite.ask(stories)).iterator();
     Map<String, String> firstDifferences = new TreeMap<>();
-    for (String line : Splitter.on('\n').split(answer("collections"))) {
+    for (String line : Splitter.on('\n').split(answer(stories))) {
       String expected = jvm.next();
       if (!line.equals(expected)) {
         firstDifferences.putIfAbsent(

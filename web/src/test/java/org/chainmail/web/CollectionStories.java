@@ -1,5 +1,8 @@
 package org.chainmail.web;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,11 +30,9 @@ import java.util.stream.Stream;
 
 /** Seeded changes to collections, and what their views and streams then say, a line each. */
 @SuppressWarnings({"BoxingComparator"}) // The calls themselves are under test.
-final class CollectionStories {
+final class CollectionStories extends Stories {
   private static final int KEYS = 24;
 
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final List<String> lines = new ArrayList<>();
   private final NavigableMap<Long, Long> tree = new TreeMap<>();
   private final NavigableSet<Long> set = new TreeSet<>();
   private final SequencedMap<Long, Long> linked = new LinkedHashMap<>(16, 0.75f, true);
@@ -45,12 +46,9 @@ final class CollectionStories {
       stories.say("change " + kind, () -> stories.change(kind, key));
       stories.look(stories.draw(KEYS) - 1, stories.draw(2) == 0);
       stories.lookAtCopies(key);
+      stories.lookAtEdges(key);
     }
-    return String.join("\n", stories.lines);
-  }
-
-  private long draw(int bound) {
-    return (random.nextLong() >>> 1) % bound;
+    return stories.told();
   }
 
   private String change(int kind, long key) {
@@ -75,6 +73,7 @@ final class CollectionStories {
         tree.remove(key);
         set.remove(key);
         linked.remove(key);
+        linked.remove(key + 1, key + kind - 3);
         deque.remove(key);
       }
       case 5 -> {
@@ -199,11 +198,38 @@ final class CollectionStories {
     say(name + " streamed", () -> view.get().stream().map(it -> it).toList());
   }
 
-  private void say(String name, Supplier<Object> answer) {
-    try {
-      lines.add(name + ": " + answer.get());
-    } catch (RuntimeException e) {
-      lines.add(name + ": fails");
-    }
+  private void lookAtEdges(long key) {
+    say("part's last", () -> tree.subMap(key - 3, true, key, false).lastEntry());
+    say("part's first", () -> tree.subMap(key, false, key + 3, true).firstEntry());
+    say("empty copy", () -> Map.copyOf(tree.headMap(key / 4)).get(key));
+    say(
+        "nothing computed",
+        () -> {
+          Map<Long, Long> map = new ConcurrentHashMap<>();
+          return map.computeIfAbsent(key, tree::get) + " " + map.size();
+        });
+    say(
+        "copied on write",
+        () -> {
+          List<Long> list = new CopyOnWriteArrayList<>(deque);
+          return list.removeIf(it -> it < key) + " " + List.copyOf(list);
+        });
+    say(
+        "iterated",
+        () -> {
+          List<Long> asked = new ArrayList<>();
+          UnaryOperator<Long> step = it -> asked.add(it) ? it + 1 : it;
+          return Stream.iterate(key, it -> it < 9, step).limit(3).toList()
+              + " "
+              + Stream.iterate(key, step).limit(2).toList()
+              + asked;
+        });
+    say("cast", () -> (int) (1e9 * (double) (key - 9)) + " " + (long) (2e18 * (double) (key - 9)));
+    say("out of bounds", () -> elementOrZero(new int[8], (int) key - 4, key % 2 == 0));
+  }
+
+  /** The read is reached both with and without the comparison holding. */
+  private static int elementOrZero(int[] all, int at, boolean anyway) {
+    return at < all.length || anyway ? all[at] : 0;
   }
 }

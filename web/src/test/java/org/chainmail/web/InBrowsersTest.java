@@ -1,6 +1,7 @@
 package org.chainmail.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.grack.nanojson.JsonArray;
@@ -54,6 +55,7 @@ class InBrowsersTest {
   @TestFactory
   Stream<DynamicTest> chromium() throws Exception {
     return run(
+        TESTS.size(),
         "exec $(command -v chromium chromium-browser | head -1) --headless --disable-quic"
             + " --disable-background-networking --disable-component-update --no-first-run"
             + " $([ $(id -u) = 0 ] && echo --no-sandbox) --remote-debugging-port=0"
@@ -63,15 +65,30 @@ class InBrowsersTest {
   @TestFactory
   Stream<DynamicTest> firefox() throws Exception {
     return run(
+        TESTS.size(),
         "exec $(command -v firefox-esr firefox | head -1) --headless --profile \"$0\" \"$1\"");
   }
 
+  /** Safari's engine has the smallest stack. The comparisons with a JVM are the first tests. */
+  @TestFactory
+  Stream<DynamicTest> webKit() throws Exception {
+    String browser = "/usr/lib/*/webkit2gtk-4.1/MiniBrowser";
+    assumeTrue(
+        new ProcessBuilder("bash", "-c", "type xvfb-run " + browser).start().waitFor() == 0,
+        "WebKitGTK is not installed, so this test is skipped.");
+    return run(
+        (int) TESTS.stream().filter(it -> it.getDeclaringClass() == AgreementWithJvm.class).count(),
+        "XDG_DATA_HOME=$0 XDG_CACHE_HOME=$0 XDG_CONFIG_HOME=$0 exec xvfb-run --auto-servernum "
+            + browser
+            + " \"$1\"");
+  }
+
   /** The command is given a new profile's folder, and the address to open. */
-  private static Stream<DynamicTest> run(String command) throws Exception {
+  private static Stream<DynamicTest> run(int count, String command) throws Exception {
     CompletableFuture<String> report = new CompletableFuture<>();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> serve(exchange, report));
+    server.createContext("/", exchange -> serve(exchange, count, report));
     server.start();
     String address = "http://127.0.0.1:%d/".formatted(server.getAddress().getPort());
     Process browser =
@@ -92,12 +109,13 @@ class InBrowsersTest {
                 return report.completeExceptionally(new IOException("no browser ran"));
               }));
       JsonArray failures = JsonParser.array().from(report.get(10, TimeUnit.MINUTES));
-      return IntStream.range(0, TESTS.size())
+      return IntStream.range(0, count)
           .mapToObj(
               i ->
                   dynamicTest(
                       nameOf(i), () -> assertThat(failures.getString(i)).as(nameOf(i)).isEmpty()));
     } finally {
+      browser.descendants().forEach(ProcessHandle::destroy);
       browser.destroy();
       server.stop(0);
     }
@@ -107,14 +125,14 @@ class InBrowsersTest {
     return TESTS.get(test).getDeclaringClass().getSimpleName() + "." + TESTS.get(test).getName();
   }
 
-  private static void serve(HttpExchange exchange, CompletableFuture<String> report)
+  private static void serve(HttpExchange exchange, int count, CompletableFuture<String> report)
       throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
     String path = exchange.getRequestURI().getPath();
     String answer =
         switch (path) {
           case "/suite.js" -> Files.readString(DIR.resolve("suite.js"));
-          case "/ask" -> answer(body);
+          case "/ask" -> body.equals("count") ? "" + count : answer(body);
           case "/failures" -> String.valueOf(report.complete(body));
           default ->
               """
@@ -134,7 +152,6 @@ class InBrowsersTest {
       return Files.readString(Path.of("..", "conformance", "vectors", question));
     }
     return switch (question) {
-      case "count" -> "" + TESTS.size();
       case PhotosInBrowser.QUESTION -> PhotosInBrowser.answer();
       default -> AgreementWithJvm.answer(question);
     };

@@ -1,5 +1,8 @@
 package org.chainmail.web.compiler;
 
+import java.util.ArrayList;
+import java.util.function.IntUnaryOperator;
+import java.util.List;
 import java.text.Normalizer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +24,8 @@ public final class UnicodeTables implements ClassHolderTransformer {
   public void transformClass(ClassHolder type, ClassHolderTransformerContext context) {
     switch (type.getName()) {
       case "org.chainmail.web.patch.FoldingPatch" -> fill(type, foldings(), context);
-      case "org.chainmail.web.patch.CharacterPatch$Directions" -> fill(type, directions(), context);
+      case "org.chainmail.web.patch.CharacterPatch$Directions" -> fill(type, runs(Character::getDirectionality), context);
+      case "org.chainmail.web.patch.CharacterPatch$Types" -> fill(type, runs(Character::getType), context);
       default -> {}
     }
   }
@@ -32,12 +36,17 @@ public final class UnicodeTables implements ClassHolderTransformer {
     ProgramEmitter.create(method, context.getHierarchy()).constant(table).returnValue();
   }
 
-  /** Where each run of one directionality starts, and which it is. */
-  private static String directions() {
-    return IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
-        .filter(c -> c == 0 || Character.getDirectionality(c) != Character.getDirectionality(c - 1))
-        .mapToObj(c -> c + "=" + Character.getDirectionality(c))
-        .collect(Collectors.joining(","));
+  /** For each run of one value, a letter for that, and how far it starts after the run before. */
+  private static String runs(IntUnaryOperator property) {
+    List<String> runs = new ArrayList<>();
+    int start = 0;
+    for (int c = 0; c <= Character.MAX_CODE_POINT; c++) {
+      if (c == 0 || property.applyAsInt(c) != property.applyAsInt(start)) {
+        runs.add(Character.toString('A' + property.applyAsInt(c)) + (c - start));
+        start = c;
+      }
+    }
+    return String.join(",", runs);
   }
 
   /** Each character that {@link Folding} changes, followed by what it becomes. */

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.chainmail.web.compiler.Patch;
 
-/** What TeaVM lacks. */
+/** What TeaVM lacks, or has from another edition of Unicode. */
 @Patch("java.lang.Character")
 public final class CharacterPatch {
   private CharacterPatch() {}
@@ -21,16 +21,30 @@ public final class CharacterPatch {
     return Objects.requireNonNull(Directions.RUNS.floorEntry(codePoint)).getValue();
   }
 
-  /** By a table, which {@link org.chainmail.web.compiler.UnicodeTables} fills in. */
-  private static final class Directions {
-    static final NavigableMap<Integer, Byte> RUNS = new TreeMap<>();
+  @Patch.Static
+  public static int getType(int codePoint) {
+    return Objects.requireNonNull(Types.RUNS.floorEntry(codePoint)).getValue();
+  }
 
-    static {
-      Splitter.on(',')
-          .withKeyValueSeparator('=')
-          .split(table())
-          .forEach((start, value) -> RUNS.put(Integer.valueOf(start), Byte.valueOf(value)));
+  /** Of a table, which {@link org.chainmail.web.compiler.UnicodeTables} fills in. */
+  private static NavigableMap<Integer, Byte> runs(String table) {
+    NavigableMap<Integer, Byte> runs = new TreeMap<>();
+    int start = 0;
+    for (String run : Splitter.on(',').split(table)) {
+      start += Integer.parseInt(run.substring(1));
+      runs.put(start, (byte) (run.charAt(0) - 'A'));
     }
+    return runs;
+  }
+
+  private static final class Directions {
+    static final NavigableMap<Integer, Byte> RUNS = runs(table());
+
+    private static native String table();
+  }
+
+  private static final class Types {
+    static final NavigableMap<Integer, Byte> RUNS = runs(table());
 
     private static native String table();
   }

@@ -1,39 +1,55 @@
 package org.chainmail.web.patch;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.nio.charset.UnsupportedCharsetException;
 import org.chainmail.web.compiler.Patch;
+import org.chainmail.web.js.Utf8;
 
-/** TeaVM's coders allocate a kilobyte for every name. ASCII, as most are, needs none. */
+/** Keeps all text away from TeaVM's coders: see {@link Utf8}. */
 @Patch("java.nio.charset.Charset")
 public final class CharsetPatch {
   private CharsetPatch() {}
 
-  public static CharBuffer decode(Charset charset, ByteBuffer bytes)
-      throws CharacterCodingException {
-    char[] ascii = new char[bytes.remaining()];
-    int bits = 0;
-    for (int i = 0; i < ascii.length; i++) {
-      byte next = bytes.get(bytes.position() + i);
-      ascii[i] = (char) next;
-      bits |= next;
+  public static CharBuffer decode(Charset charset, ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    if (charset.equals(StandardCharsets.UTF_8)) {
+      return CharBuffer.wrap(Utf8.decode(bytes).toCharArray());
     }
-    if (bits < 0 || !keepsAscii(charset)) {
-      return charset
-          .newDecoder()
-          .onMalformedInput(CodingErrorAction.REPLACE)
-          .onUnmappableCharacter(CodingErrorAction.REPLACE)
-          .decode(bytes);
+    int last = lastOf(charset);
+    char[] text = new char[bytes.length];
+    for (int i = 0; i < text.length; i++) {
+      int c = Byte.toUnsignedInt(bytes[i]);
+      text[i] = c <= last ? (char) c : '�';
     }
-    bytes.position(bytes.limit());
-    return CharBuffer.wrap(ascii);
+    return CharBuffer.wrap(text);
   }
 
-  static boolean keepsAscii(Charset charset) {
-    return charset.equals(StandardCharsets.UTF_8) || charset.equals(StandardCharsets.US_ASCII);
+  static byte[] encode(Charset charset, String text) {
+    if (charset.equals(StandardCharsets.UTF_8)) {
+      return Utf8.encode(text);
+    }
+    int last = lastOf(charset);
+    byte[] bytes = new byte[text.length()];
+    int count = 0;
+    for (int at = 0; at < text.length(); ) {
+      int c = text.codePointAt(at);
+      bytes[count++] = (byte) (c <= last ? c : '?');
+      at += Character.charCount(c);
+    }
+    return Arrays.copyOf(bytes, count);
+  }
+
+  /** The highest character of a set that has one byte for each. */
+  private static int lastOf(Charset charset) {
+    return switch (charset.name()) {
+      case "US-ASCII" -> 0x7f;
+      case "ISO-8859-1" -> 0xff;
+      default -> throw new UnsupportedCharsetException(charset.name());
+    };
   }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.web.patch;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
@@ -41,19 +42,28 @@ public final class StringPatch {
     return JSString.valueOf(text).toLowerCase().stringValue();
   }
 
-  /** As in {@link CharsetPatch}. */
   public static byte[] getBytes(String text, Charset charset) {
-    byte[] bytes = new byte[text.length()];
-    int bits = 0;
-    for (int i = 0; i < bytes.length; i++) {
-      bytes[i] = (byte) text.charAt(i);
-      bits |= text.charAt(i);
-    }
-    if (bits > Byte.MAX_VALUE || !CharsetPatch.keepsAscii(charset)) {
-      ByteBuffer encoded = charset.encode(text);
-      bytes = new byte[encoded.remaining()];
-      encoded.get(bytes);
-    }
-    return bytes;
+    return CharsetPatch.encode(charset, text);
+  }
+
+  public static boolean isBlank(String text) {
+    return stripLeading(text).isEmpty();
+  }
+
+  /** JavaScript's white space is not Java's. */
+  public static String strip(String text) {
+    return stripLeading(stripTrailing(text));
+  }
+
+  public static String stripLeading(String text) {
+    return whitespace().trimLeadingFrom(text);
+  }
+
+  public static String stripTrailing(String text) {
+    return whitespace().trimTrailingFrom(text);
+  }
+
+  private static CharMatcher whitespace() {
+    return CharMatcher.forPredicate(Character::isWhitespace);
   }
 }

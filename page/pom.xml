@@ -13,11 +13,6 @@
       <artifactId>chainmail-device</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.github.java-diff-utils</groupId>
-      <artifactId>java-diff-utils</artifactId>
-      <version>4.18</version>
-    </dependency>
-    <dependency>
       <groupId>com.grack</groupId>
       <artifactId>nanojson</artifactId>
     </dependency>

@@ -153,6 +153,8 @@ export function conversation(id) {
     excerpt: (index) => get(`${at}/excerpt`, { index }),
     /** @param {number} index @param {string} text what was searched for @returns {Promise<Hit>} */
     hit: (index, text) => get(`${at}/hit`, { index, text }),
+    /** @param {number} from @param {string} text @returns {Promise<{ hits: Hit[], through: number }>} */
+    hits: (from, text) => get(`${at}/hits`, { from, text }),
     /** @param {number} index of any version @returns {Promise<Latest>} */
     latest: (index) => get(`${at}/latest`, { index }),
     /** @param {{ draft: string, id: string, contents: string, files: PickedFile[] }} draft no contents removes it @returns {Promise<DraftChange>} */

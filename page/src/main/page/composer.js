@@ -4,7 +4,7 @@ import { redraw } from "./state.js";
 import { newestPart } from "./wards.js";
 
 /** @param {string} conversation @param {Row} row @returns {Excerpt} */
-export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, cautions }) => ({
+export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, withdrawn, cautions }) => ({
   conversation,
   index,
   sender,
@@ -12,6 +12,7 @@ export const excerptOf = (conversation, { index, sender, at, text, file, current
   text: text || (file?.name ?? ""),
   current,
   disowned,
+  withdrawn,
   doubts: cautions.flatMap(({ brief }) => brief ?? []),
 });
 

@@ -3,9 +3,9 @@
 /** Those of the hit that was last pressed, until its message is shown. @type {{ index: number, words: string } | undefined} */
 let sought;
 
-/** @param {Excerpt} excerpt @param {Hit["marks"]} marks */
-export function seek({ index, text }, [first]) {
-  sought = first && { index, words: text.slice(first.start, first.end) };
+/** @param {number} index @param {string} words */
+export function seek(index, words) {
+  sought = { index, words };
 }
 
 /** @param {HTMLElement} scroller @param {HTMLElement} row @param {number} index */

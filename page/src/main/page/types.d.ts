@@ -57,6 +57,7 @@ interface Excerpt {
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
   disowned: boolean;
+  withdrawn: boolean;
   /** Other reasons not to act on it as it stands, each a short sentence. */
   doubts: string[];
 }
@@ -302,7 +303,7 @@ interface Caution {
 interface Row {
   index: number;
   hash: string;
-  kind: "message" | "notice" | "locked" | "unreadable" | "unknown-form" | "erased";
+  kind: "message" | "notice" | "locked" | "unreadable" | "unknown-form" | "erased" | "undrawable";
   sender: Person;
   text: string;
   at: number;
@@ -401,6 +402,8 @@ interface Hit {
   excerpt: Excerpt;
   /** What matched in the excerpt's text, in order. */
   marks: { start: number; end: number }[];
+  /** The first words that match, which may lie beyond the excerpt. */
+  sought: string;
 }
 
 interface SearchResults {

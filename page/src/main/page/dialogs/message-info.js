@@ -49,6 +49,10 @@ export function messageInfo(open, index) {
           "Left without acknowledging it",
           row.departed.map((person) => personLine(person)),
         )}
+        ${section(
+          "Removed without acknowledging it",
+          row.removed.map((person) => personLine(person)),
+        )}
         ${section("Acknowledged by", signed)}
         ${section(
           "Read by",

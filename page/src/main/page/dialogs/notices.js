@@ -26,6 +26,9 @@ export function noticeFooter({ summary }) {
   </p>`;
 }
 
+/** It outlasts the dialog, which a stray Escape closes. */
+let draft = { id: newId(), text: "" };
+
 function notices() {
   /** @type {Board[]} */
   let boards = [];
@@ -33,7 +36,6 @@ function notices() {
   let board;
   /** @type {Map<string, NoticeCount>} */
   const counts = new Map();
-  let draft = { id: newId(), text: "" };
   const post = () =>
     work(async () => {
       if (!board) return;

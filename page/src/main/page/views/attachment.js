@@ -1,6 +1,7 @@
 /** @import { Part } from "../open-conversation.js" */
-import { showDialog } from "../dialogs/dialog.js";
+import { closeDialog, showDialog } from "../dialogs/dialog.js";
 import { html, nothing, ref } from "../lit.js";
+import { upToDate } from "../quotes.js";
 import { size } from "../words.js";
 import { icon } from "../parts.js";
 import { directed } from "./text.js";
@@ -15,10 +16,11 @@ export const fileLabel = (file) =>
   >`;
 
 /** @param {Part} open @param {number} index @param {FileLabel} file */
-export function attachment({ downloads }, index, file) {
+export function attachment(open, index, file) {
+  const { downloads } = open;
   const percent = downloads.of(index)?.percent;
   return html`
-    ${PHOTO_TYPES.includes(file.type) ? photo(downloads, index, file) : nothing}
+    ${PHOTO_TYPES.includes(file.type) ? photo(open, index, file) : nothing}
     <button
       class="file"
       title="Save this file"
@@ -31,19 +33,25 @@ export function attachment({ downloads }, index, file) {
   `;
 }
 
-/** @param {Part["downloads"]} downloads @param {number} index @param {FileLabel} file */
-function photo(downloads, index, file) {
+/** @param {Part} open @param {number} index @param {FileLabel} file */
+function photo({ id, downloads }, index, file) {
   const image = () => {
     const { url, problem } = downloads.of(index) ?? {};
     return url && !problem
       ? html`<img alt=${file.name} src=${url} @error=${() => downloads.markDamaged(index)} />`
       : html`<span class="hint">${problem || "Loading the photo…"}</span>`;
   };
+  const enlarge = () => {
+    // It asks after its message, since the row may have left the timeline behind it.
+    const message = { conversation: id, index, disowned: false, doubts: [], withdrawn: false };
+    const view = () => (upToDate(message).withdrawn ? queueMicrotask(closeDialog) : image());
+    showDialog({ title: file.name, wide: true, view });
+  };
   return html`<button
     class="photo"
     tabindex="-1"
     ${ref((element) => onceInSight(element, () => downloads.showPhoto(index, file)))}
-    @click=${() => showDialog({ title: file.name, wide: true, view: image })}
+    @click=${enlarge}
   >
     ${image()}
   </button>`;

@@ -1,4 +1,5 @@
 /** @import { Part } from "../open-conversation.js" */
+import { excerptOf } from "../composer.js";
 import { askToConfirm } from "../dialogs/dialog.js";
 import { messageInfo } from "../dialogs/message-info.js";
 import { patientTag } from "../dialogs/patient.js";
@@ -6,11 +7,12 @@ import { newId } from "../ids.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
+import { upToDate } from "../quotes.js";
 import { attempt, isAtLevelTwo, isMe, state } from "../state.js";
 import { counted, moment, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "../parts.js";
-import { disownment, quotation, quoted } from "./quotation.js";
+import { disownment, numberAt, numberOf, quotation, quoted } from "./quotation.js";
 import { directed, linked } from "./text.js";
 
 /** @typedef {{ continues: boolean, crossedAlike: boolean, disputed: boolean, acknowledging: boolean, reach: Reach[] }} Look */
@@ -20,11 +22,23 @@ const PLACEHOLDERS = {
   unreadable: "This message cannot be read. Ask its sender to send it again.",
   "unknown-form": "This version of Chainmail cannot read this message.",
   erased: "This message was erased by an admin.",
+  undrawable: "This message cannot be shown here. Read it on another device, or ask its sender.",
   notice: "",
 };
 
 /** @param {Part} open @param {Row} row @param {Look} look */
 export function message(open, row, look) {
+  try {
+    return article(open, row, look);
+  } catch (error) {
+    // One row must take neither the others nor its own Acknowledge with it.
+    console.warn(error);
+    return article(open, { ...row, kind: "undrawable", crossed: undefined }, look);
+  }
+}
+
+/** @param {Part} open @param {Row} row @param {Look} look */
+function article(open, row, look) {
   const mine = isMe(row.sender);
   const marks = {
     mine,
@@ -84,14 +98,14 @@ function withdrawn({ current, cites, urgent, sender }) {
   const written = cites.original ? ` of ${moment(cites.original.at)}` : "";
   return html`${urgent ? urgentLabel() : nothing}
     <p class="withdrawal">
-      ${isMe(sender) ? "You" : nameOf(sender)} withdrew #${cites.index}${written}. Do not act on it.
+      ${isMe(sender) ? "You" : nameOf(sender)} withdrew ${numberOf(cites)}${written}. Do not act on it.
     </p>`;
 }
 
 /** @param {Part} open @param {Citation} cites */
 function citation(open, { kind, index, beforeRestore, original }) {
   const verb = kind === "correction" ? "Corrects" : "Replying to";
-  const number = `#${index}${beforeRestore ? " from before the restore" : ""}`;
+  const number = numberOf({ index, beforeRestore });
   if (!original) {
     const excuse = quoted({ text: "The original could not be checked on this device" });
     return beforeRestore
@@ -247,13 +261,21 @@ function actions(open, row) {
   };
   const withdraw = () => {
     const cited = { id: newId(), conversation: open.id, index: row.index };
+    const excerpt = excerptOf(open.id, row);
     askToConfirm({
-      title: `Withdraw #${row.index}?`,
-      view: () =>
-        html`<p>
-          Members will no longer see it or its file, and are told that you withdrew it. Some may have read it
-          already. The hospital's records keep it.
-        </p>`,
+      title: `Withdraw ${numberAt(cited)}?`,
+      view() {
+        const { current } = upToDate(excerpt);
+        return html`${
+            current
+              ? html`<p class="quote"><b>Its correction, ${numberAt(current)}, is withdrawn with it:</b>${quoted(current)}</p>`
+              : nothing
+          }
+          <p>
+            Members will no longer see it or its file, and are told that you withdrew it. Some may have read it
+            already. The hospital's records keep it.
+          </p>`;
+      },
       verb: "Withdraw it",
       async action() {
         const newest = writing();

@@ -2,7 +2,15 @@
 
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
+import { newestPart } from "../wards.js";
 import { directed } from "./text.js";
+
+/** Numbers start again after a restore. @param {{ index: number, beforeRestore: boolean }} place */
+export const numberOf = ({ index, beforeRestore }) => `#${index}${beforeRestore ? " from before the restore" : ""}`;
+
+/** @param {{ conversation: string, index: number }} place */
+export const numberAt = ({ conversation, index }) =>
+  numberOf({ index, beforeRestore: newestPart(conversation) !== conversation });
 
 export const disownment = () =>
   html`<b class="disownment">From a revoked device: do not act on it unless its author confirms it.</b>`;

@@ -4,7 +4,7 @@ import { html, nothing } from "../lit.js";
 import { seek } from "../finding.js";
 import { go, goOnceCreated } from "../navigation.js";
 import { upToDate } from "../quotes.js";
-import { isSearchingFurther, roleSearch, search, searchFor, searchFurther } from "../search.js";
+import { followSearch, isSearchingFurther, roleSearch, search, searchFor, searchFurther } from "../search.js";
 import { attempt, state } from "../state.js";
 import { newestPart } from "../wards.js";
 import { counted, timeOrDate } from "../words.js";
@@ -52,6 +52,7 @@ function role(found) {
 function messages() {
   const { answer, problem, current } = search;
   if (!answer) return html`<p class="hint" role="status">${problem || "Searching…"}</p>`;
+  void followSearch();
   const none = answer.complete ? "No messages found" : "Nothing found so far";
   return html`
     <div role="status">
@@ -79,15 +80,16 @@ function rest({ unsearched, offline, behind, next }) {
 }
 
 /** @param {Hit} found */
-function hit({ conversation, excerpt, marks }) {
+function hit({ conversation, excerpt, marks, sought }) {
   const summary = state.conversations.get(newestPart(conversation));
   if (!summary) return nothing;
   const shown = upToDate(/** @type {Excerpt & Partial<Hit>} */ (excerpt), async () => {
     const again = await api.conversation(conversation).hit(excerpt.index, search.text);
-    return { ...again.excerpt, marks: again.marks };
+    return { ...again.excerpt, marks: again.marks, sought: again.sought };
   });
+  const isFurtherOn = (shown.marks ?? marks).length === 0 && (shown.sought ?? sought) !== "";
   const open = () => {
-    seek(excerpt, marks);
+    seek(excerpt.index, sought);
     go(conversation, excerpt.index);
   };
   return html`
@@ -98,7 +100,8 @@ function hit({ conversation, excerpt, marks }) {
         <time>${timeOrDate(excerpt.at)}</time>
         <span class="preview"
           ><bdi>${excerpt.sender.name}</bdi>:
-          <bdi>${quoted(shown, directed(shown.text, marking(shown.marks ?? marks)))}</bdi></span
+          <bdi>${quoted(shown, directed(shown.text, marking(shown.marks ?? marks)))}</bdi>
+          ${isFurtherOn ? html`<b class="further">The words are further on in this message.</b>` : nothing}</span
         >
       </button>
     </li>

@@ -163,21 +163,20 @@ function preview(
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;
   if (urgent)
-    return html`<span class="preview urgent"
-      >${icon("urgent")} <bdi>${directed(urgent.text)}</bdi></span
-    >`;
+    return firstLine(html`${icon("urgent")} <bdi>${directed(urgent.text)}</bdi>`, "urgent");
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
   if (draft)
-    return html`<span class="preview"
-      ><b class="draft">Draft:</b> <bdi>${directed(draft)}</bdi></span
-    >`;
+    return firstLine(html`<b class="draft">Draft:</b> <bdi>${directed(draft)}</bdi>`);
   if (left) return html`<span class="preview">You are no longer in it</span>`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  return html`<span class="preview">${author}<bdi>${quoted(last)}</bdi></span>`;
+  return firstLine(html`${author}<bdi>${quoted(last)}</bdi>`);
 }
+
+/** @param {unknown} words */
+const firstLine = (words, look = "") => html`<span class="preview ${look}"><span class="first-line">${words}</span></span>`;
 
 const offerToUnlock = () =>
   host.isShared?.()

@@ -18,8 +18,8 @@ const LTR_RUN = new RegExp(String.raw`(${LTR}(?:[^${RTL}]*[${LTR}\d%])?)`, "v");
 /** Other scripts' letters can be part of an address, but their punctuation and symbols end it. */
 const IN_LINK = String.raw`[[\p{L}\p{M}\p{N}\x21-\x7e]--[<>"\(\)]]`;
 const BRACKETS = String.raw`\(${IN_LINK}*\)`;
-/** Some scripts put no space after a name such as "heparin.pdf". */
-const GOES_ON = String.raw`(?!(?<=\.[a-z]{2,5})[\p{scx=Hani}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])`;
+/** Some scripts put no space after an address. One Latin letter can be part of their words, as in "B型". */
+const GOES_ON = String.raw`(?!(?<=[a-z\d]{2}|\d)[\p{scx=Hani}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])`;
 /** Not a sentence's last stop, nor a bracket that was opened before the address. */
 const LINK = new RegExp(
   String.raw`(\bhttps?://(?:${GOES_ON}${IN_LINK}|${BRACKETS})*(?:${GOES_ON}[\p{L}\p{M}\p{N}\/=#_\-]|${BRACKETS}))`,

@@ -18,29 +18,31 @@ import org.jspecify.annotations.Nullable;
  * @param annotations complete for every message that is quoted
  */
 record Excerpts(Annotations annotations, People people) {
-  private static final String TOO_MANY_CHANGES = "(too many changes to quote: read it in full)";
+  private static final String UNDRAWABLE = "(this message cannot be shown here)";
 
   Shown.Excerpt of(Message written) {
-    Message message = annotations.completed(written);
-    String alone =
-        annotations
-            .predecessorOf(message)
-            .map(other -> Excerpt.contrasting(message, other))
-            .orElseGet(() -> Excerpt.of(message));
-    return of(message, alone, OptionalInt.empty());
+    return of(written, Excerpt.CHARS);
   }
 
-  /** With a position in its {@linkplain Excerpt#wordsOf words} in sight. */
-  Shown.Excerpt around(Message written, int position) {
-    Message message = annotations.completed(written);
-    return of(message, Excerpt.around(message, position), OptionalInt.of(position));
+  /** One message that cannot be quoted must not take the list, or a banner, with it. */
+  Shown.Excerpt of(Message written, int chars) {
+    try {
+      Message message = annotations.completed(written);
+      Message successor = annotations.successorOf(message).orElse(null);
+      if (successor == null || successor.content().filter(Content::isWithdrawn).isPresent()) {
+        return shown(message, Excerpt.of(message, chars), null);
+      }
+      Contrast both = contrast(message, successor);
+      return shown(message, both.withdrawn(), shown(successor, both.standing(), null));
+    } catch (RuntimeException e) {
+      return shown(written, UNDRAWABLE, null);
+    }
   }
 
   /** What a correction withdrew, for the box above its own words. */
   Shown.Excerpt replaced(Message written, Message correction) {
     Message earlier = annotations.completed(written);
-    Optional<Contrast> both = contrast(earlier, correction, OptionalInt.empty());
-    return shown(earlier, both.map(Contrast::withdrawn).orElse(TOO_MANY_CHANGES), null);
+    return shown(earlier, contrast(earlier, correction).withdrawn(), null);
   }
 
   /** What stands in a message's place, if it has been corrected. */
@@ -51,28 +53,11 @@ record Excerpts(Annotations annotations, People people) {
         .orElse(null);
   }
 
-  private Shown.Excerpt of(Message message, String alone, OptionalInt wanted) {
-    Message successor = annotations.successorOf(message).orElse(null);
-    if (successor == null || successor.content().filter(Content::isWithdrawn).isPresent()) {
-      return shown(message, alone, null);
-    }
-    String whole = Excerpt.wordsBeside(successor, message);
-    Contrast both =
-        contrast(message, successor, wanted)
-            .orElse(
-                new Contrast(
-                    alone, whole.length() <= Contrast.MOST_CHARS ? whole : TOO_MANY_CHANGES));
-    return shown(message, both.withdrawn(), shown(successor, both.standing(), null));
-  }
-
-  private static Optional<Contrast> contrast(Message earlier, Message later, OptionalInt wanted) {
-    return Contrast.of(
-            Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier), wanted)
-        .map(
-            it ->
-                new Contrast(
-                    Excerpt.withPatient(earlier, it.withdrawn()),
-                    Excerpt.withPatient(later, it.standing())));
+  private static Contrast contrast(Message earlier, Message later) {
+    Contrast words =
+        Contrast.of(Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier));
+    return new Contrast(
+        Excerpt.leadOf(earlier) + words.withdrawn(), Excerpt.leadOf(later) + words.standing());
   }
 
   private Shown.Excerpt shown(Message message, String text, Shown.@Nullable Excerpt current) {
@@ -83,6 +68,7 @@ record Excerpts(Annotations annotations, People people) {
         text,
         message.atMillis(),
         message.disowned(),
+        message.content().filter(Content::isWithdrawn).isPresent(),
         Caution.doubtsAbout(message, annotations).stream()
             .flatMap(doubt -> doubt.brief().stream())
             .toList(),

@@ -61,12 +61,21 @@ final class Rows {
   List<Shown.Row> of(List<Item> items) {
     items.forEach(item -> atHand.put(item.index(), item));
     quotableFrom = items.isEmpty() ? 0 : items.getFirst().index();
-    return items.stream().filter(Rows::hasRow).map(this::row).toList();
+    return items.stream().filter(Rows::hasRow).map(this::rowOrExcuse).toList();
   }
 
   private static boolean hasRow(Item item) {
     return !(item instanceof Message message)
         || message.content().filter(it -> it.isRemark() && !it.isAcknowledgement()).isEmpty();
+  }
+
+  /** One row that cannot be made must take neither the others nor its own Acknowledge with it. */
+  private Shown.Row rowOrExcuse(Item item) {
+    try {
+      return row(item);
+    } catch (RuntimeException e) {
+      return bare(item, "undrawable", "");
+    }
   }
 
   private Shown.Row row(Item item) {
@@ -106,7 +115,14 @@ final class Rows {
         text,
         item instanceof Message message ? message.atMillis() : 0,
         item instanceof Message message && message.disowned(),
-        Shown.Body.withoutWords(item instanceof Message message ? cautions(message) : List.of()));
+        item instanceof Message message
+            ? Shown.Body.withoutWords(cautions(message), isOwed(message))
+            : Shown.Body.withoutWords(List.of(), false));
+  }
+
+  private boolean isOwed(Message message) {
+    return message.content().isPresent()
+        && excerpts.annotations().acknowledgementsOf(message).outstanding().contains(me);
   }
 
   private Shown.Row readable(Message message, Content content) {

@@ -1,5 +1,8 @@
 package org.chainmail.page;
 
+import org.chainmail.client.Item;
+import org.chainmail.client.Summary;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +44,7 @@ final class SearchRoutes {
   void addTo(Routes routes) {
     routes.add("GET search", this::search);
     routes.get("hit", this::quoteAgain);
+    routes.get("hits", this::searchLater);
   }
 
   private void search(Call call) {
@@ -121,13 +125,32 @@ final class SearchRoutes {
             readings.readBackTo(index, part, call, () -> call.answer(hit(search, part, message))));
   }
 
+  /** Among the entries that have come since the results on screen were found. */
+  private void searchLater(ConversationCore part, Call call) {
+    MessageSearch search =
+        new MessageSearch(_ -> part.history(), List.of(), call.request().text("text"));
+    Summary summary = Routes.summaryOf(part);
+    long from = Math.max(call.request().number("from"), summary.oldest());
+    long through = Math.min(summary.shown(), from + MessageSource.PAGE_ENTRIES - 1);
+    Supplier<List<Shown.Hit>> hits =
+        () ->
+            Item.messagesIn(part.history().between(from, through)).stream()
+                .filter(message -> search.hit(message).isPresent())
+                .map(message -> hit(search, part, message))
+                .toList();
+    readings.readBackTo(from, part, call, () -> call.answer(new Shown.LaterHits(hits.get(), through)));
+  }
+
   private Shown.Hit hit(MessageSearch search, ConversationCore part, Message message) {
-    String words = message.content().map(Excerpt::wordsOf).orElse("");
-    Shown.Excerpt excerpt =
-        presenter
-            .excerpts(Routes.summaryOf(part), message.index())
-            .around(message, search.firstMatchIn(words));
-    return new Shown.Hit(part.id().toString(), excerpt, search.matchesIn(excerpt.text()));
+    Excerpts excerpts = presenter.excerpts(Routes.summaryOf(part), message.index());
+    Shown.Excerpt excerpt = excerpts.of(message, Excerpt.MOST_CHARS);
+    String words = excerpts.annotations().completed(message).content().map(Excerpt::wordsOf).orElse("");
+    String sought =
+        search.matchesIn(words).stream()
+            .findFirst()
+            .map(it -> words.substring(it.start(), it.end()))
+            .orElse("");
+    return new Shown.Hit(part.id().toString(), excerpt, search.matchesIn(excerpt.text()), sought);
   }
 
   private void answer(MessageSearch search, List<Shown.Hit> hits, Call call) {

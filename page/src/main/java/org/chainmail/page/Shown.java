@@ -23,6 +23,7 @@ final class Shown {
       String text,
       long at,
       boolean disowned,
+      boolean withdrawn,
       List<String> doubts,
       @Nullable Excerpt current) {}
 
@@ -177,10 +178,10 @@ final class Shown {
       boolean withdrawn,
       boolean mentionsMe,
       @Nullable Patient patient) {
-    static Body withoutWords(List<Caution> cautions) {
+    static Body withoutWords(List<Caution> cautions, boolean owed) {
       return new Body(
-          false, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
-          List.of(), false, null, cautions, false, false, null);
+          owed, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
+          List.of(), owed, null, cautions, false, false, null);
     }
   }
 
@@ -216,7 +217,9 @@ final class Shown {
       int level,
       @Nullable Absence offDuty) {}
 
-  record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks) {}
+  record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks, String sought) {}
+
+  record LaterHits(List<Hit> hits, long through) {}
 
   record SearchResults(
       List<String> titles,

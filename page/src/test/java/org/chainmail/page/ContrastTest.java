@@ -2,6 +2,8 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.BiConsumer;
+import org.chainmail.client.content.Excerpt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -9,61 +11,51 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ContrastTest {
-  private static final String CHAT = "He slept well and has eaten all his lunch. ".repeat(9);
+  private static final String CHAT = "He slept well and has eaten all his lunch. ".repeat(20);
 
   @Test
-  void everyChangedDoseIsQuotedWithItsDrugOnBothSides() {
+  void eachSideIsQuotedFromItsStartWithEveryChangeOrNotAtAll() {
     Random chance = new Random(1);
     for (int round = 0; round < 500; round++) {
       List<String> before = new ArrayList<>();
-      for (int drug = 0; drug < 30; drug++) {
+      for (int drug = 0; drug <= round % 31; drug++) {
         before.add("Drug%d as a slow infusion in saline, %d mg".formatted(drug, chance.nextInt(9)));
       }
       List<String> after = new ArrayList<>(before);
-      int[] changed = chance.ints(1 + round % 3, 0, before.size()).toArray();
+      int[] changed = chance.ints(1 + round % 3, 0, before.size()).sorted().toArray();
       for (int drug : changed) {
         after.set(drug, before.get(drug).replace(" mg", "0 mg"));
       }
       String stop = List.of(". ", "\n", "。").get(chance.nextInt(3));
+      int needed = changed[changed.length - 1] + 1;
 
-      Contrast both = contrast(String.join(stop, before), String.join(stop, after));
+      Contrast both = Contrast.of(String.join(stop, before), String.join(stop, after));
 
-      for (int drug : changed) {
-        assertThat(both.withdrawn()).contains(before.get(drug));
-        assertThat(both.standing()).contains(after.get(drug));
-      }
-      assertThat(both.withdrawn().replaceAll("\\d+ mg", ""))
-          .isEqualTo(both.standing().replaceAll("\\d+ mg", ""));
+      BiConsumer<String, List<String>> check =
+          (quoted, all) -> {
+            String throughChanges = String.join(stop, all.subList(0, needed));
+            if (throughChanges.length() < 550 || !quoted.equals(Excerpt.POINTER)) {
+              assertThat(quoted).startsWith(throughChanges);
+            }
+          };
+      check.accept(both.withdrawn(), before);
+      check.accept(both.standing(), after);
     }
   }
 
   @Test
-  void aDoseThatWasSearchedForAndHasNotChangedShowsOnBothSides() {
-    String note = "Gabapentin %d mg. " + CHAT + "Morphine 5 mg. " + CHAT;
-    String first = note.formatted(30);
+  void bothSidesEndAtTheSameSentence() {
+    Contrast both = Contrast.of("Gabapentin 30 mg. " + CHAT, "Gabapentin 100 mg. " + CHAT);
 
-    Contrast both =
-        Contrast.of(first, note.formatted(100), OptionalInt.of(first.indexOf("Morphine")))
-            .orElseThrow();
-
-    assertThat(both.withdrawn()).containsSubsequence("Gabapentin 30 mg", "…", "Morphine 5 mg", "…");
+    assertThat(both.withdrawn()).startsWith("Gabapentin 30 mg").endsWith("lunch. …");
     assertThat(both.standing()).isEqualTo(both.withdrawn().replace("30", "100"));
   }
 
   @Test
   void changesThatDoNotAllFitAreNotQuotedAtAll() {
-    String note = ("Heparin 500 units. " + CHAT).repeat(7);
-    for (String first : List.of(note.repeat(2), note.repeat(40))) {
-      assertThat(Contrast.of(first, first.replace("500", "50"), OptionalInt.empty())).isEmpty();
-    }
-  }
+    String note = ("Heparin 500 units. " + CHAT).repeat(2);
 
-  @Test
-  void versionsWithTheSameWordsAreQuotedFromTheirStart() {
-    assertThat(contrast("Bed 4. " + CHAT, "Bed 4. " + CHAT).standing()).isEqualTo("Bed 4. …");
-  }
-
-  private static Contrast contrast(String withdrawn, String standing) {
-    return Contrast.of(withdrawn, standing, OptionalInt.empty()).orElseThrow();
+    assertThat(Contrast.of(note, note.replace("500", "50")))
+        .isEqualTo(new Contrast(Excerpt.POINTER, Excerpt.POINTER));
   }
 }

@@ -2,6 +2,10 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.client.content.Content;
+import java.util.List;
+import org.chainmail.device.content.MessageSearch;
+import org.chainmail.client.content.Patient;
 import com.grack.nanojson.JsonObject;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -10,14 +14,29 @@ import org.junit.jupiter.api.Test;
 
 class SearchRoutesTest extends WritingTest {
   @Test
-  void anExcerptOfWritingWithoutSpacesHoldsTheMatch() {
+  void aMatchInWritingWithoutSpacesIsMarkedOrElseCanBeScrolledTo() {
     send(1, "患者夜间情况稳定".repeat(60) + "对青霉素过敏" + "继续观察".repeat(60), Map.of());
 
-    JsonObject hit = objects(search("青霉素"), "hits").findFirst().orElseThrow();
+    send(2, "患者夜间情况稳定".repeat(30) + "对青霉素过敏" + "继续观察".repeat(30), Map.of());
 
+    List<JsonObject> hits = objects(search("青霉素"), "hits").toList();
+
+    assertThat(hits.getLast().getString("sought")).isEqualTo("青霉素");
+    JsonObject hit = hits.getFirst();
     JsonObject mark = objects(hit, "marks").findFirst().orElseThrow();
     String excerpt = hit.getObject("excerpt").getString("text");
     assertThat(excerpt.substring(mark.getInt("start"), mark.getInt("end"))).isEqualTo("青霉素");
+  }
+
+  @Test
+  void aHospitalNumberIsFoundHoweverItIsSpaced() {
+    Content tagged = Content.of("K 2.9").about(new Patient("Jane Doe", "943 476 5919"));
+    String title = Patient.retitled("Bed 4", tagged.patient());
+
+    for (String typed : List.of("9434765919", "943-476-5919", "jane 943 476 5919")) {
+      assertThat(new MessageSearch(_ -> null, List.of(), typed).matches(title)).isTrue();
+    }
+    assertThat(new MessageSearch(_ -> null, List.of(), "9434765918").matches(title)).isFalse();
   }
 
   @Test

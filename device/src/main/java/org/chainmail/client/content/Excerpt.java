@@ -1,112 +1,122 @@
 package org.chainmail.client.content;
 
-import com.google.common.base.Strings;
-import java.text.BreakIterator;
-import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import org.chainmail.client.Message;
-import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.Hash;
+import org.chainmail.client.text.Legible;
+import java.util.List;
+import org.chainmail.client.Message;
+import java.util.Optional;
+import com.google.common.base.CharMatcher;
 
-/** Short forms of messages. Every cut shows, since half an order must not look like the whole. */
+/**
+ * Short forms of messages. Any earlier word can change what a dose means, so an excerpt starts
+ * where its message does. It ends with a sentence, and shows the cut.
+ */
 public final class Excerpt {
-  private static final int CHARS = 280;
+  /** In place of a text of which nothing can safely be quoted. */
+  public static final String POINTER = "(too long to quote: read it in full)";
 
-  /** Few, since a narrow screen shows only the start of an excerpt. */
-  private static final int CONTEXT_CHARS = 24;
+  public static final int CHARS = 280;
 
-  private static final int DIFFERENCE_IN_SIGHT_CHARS = 60;
+  /** Where the words themselves are wanted, as in a search hit or beside a correction. */
+  public static final int MOST_CHARS = 600;
+
+  private static final CharMatcher STOP_OR_SPACE = CharMatcher.anyOf(".\n ");
+  private static final int LONGEST_TITLE = "Prof".length();
 
   private Excerpt() {}
 
-  /** All that can be quoted or searched of a message: its text, and its file's name. */
+  /** All that can be quoted or searched of a message: its patient, text and file's name. */
   public static String wordsOf(Content content) {
     String file = content.file().map(it -> "\n" + Legible.line(it.name())).orElse("");
-    String lead =
-        content.isWithdrawn() ? "(withdrawn)" : content.patient().map(Patient::label).orElse("");
-    return (lead + " " + Legible.text(content.text()) + file).strip();
+    return (leadOf(content) + Legible.text(content.text()) + file).strip();
   }
 
   public static String of(Message message) {
-    return around(words(message), 0);
+    return of(message, CHARS);
   }
 
-  /** All its words but a file that both versions have, since that has not been withdrawn. */
+  /** The patient is always named, and takes none of the characters. */
+  public static String of(Message message, int chars) {
+    return leadOf(message) + of(words(message), chars);
+  }
+
+  public static String of(String text, int chars) {
+    int kept = keptOf(text, chars);
+    if (kept == text.length()) {
+      return text;
+    }
+    return kept == 0 ? POINTER : text.substring(0, kept).stripTrailing() + " …";
+  }
+
+  /** The length of the whole sentences that fit. */
+  public static int keptOf(String text, int chars) {
+    if (text.length() <= chars) {
+      return text.length();
+    }
+    int kept = chars;
+    while (kept > 0 && !startsSentence(text, kept)) {
+      kept--;
+    }
+    return kept;
+  }
+
+  /** What goes before any quotation of it: its patient, without whom it could be anyone's. */
+  public static String leadOf(Message message) {
+    return message.content().map(Excerpt::leadOf).orElse("");
+  }
+
+  private static String leadOf(Content content) {
+    return content.isWithdrawn()
+        ? "(withdrawn)"
+        : content.patient().map(it -> it.label() + " ").orElse("");
+  }
+
+  /** What follows its lead, but for a file that both versions have, since that still stands. */
   public static String wordsBeside(Message message, Message other) {
-    boolean sameFile = chunksOf(message).isPresent() && chunksOf(message).equals(chunksOf(other));
-    return sameFile ? caption(message) : words(message);
-  }
-
-  /**
-   * From just before where two versions first differ. It can miss later changes, so it is for a
-   * version that is quoted alone, and not as what the other was corrected to.
-   */
-  public static String contrasting(Message version, Message otherVersion) {
-    String words = wordsBeside(version, otherVersion);
-    String other = wordsBeside(otherVersion, version);
-    int shared = Strings.commonPrefix(words, other).length();
-    return withPatient(
-        version,
-        around(words, shared < DIFFERENCE_IN_SIGHT_CHARS || words.equals(other) ? 0 : shared));
-  }
-
-  /** With a position in its {@linkplain #wordsOf words} in sight. */
-  public static String around(Message message, int position) {
-    return withPatient(message, around(words(message), position));
-  }
-
-  /** Puts back what a cut took of the patient, without whom the words could be anyone's. */
-  public static String withPatient(Message message, String excerpt) {
-    String label = labelOf(message);
-    if (label.isEmpty() || excerpt.startsWith(label)) {
-      return excerpt;
+    if (chunksOf(message).isEmpty() || !chunksOf(message).equals(chunksOf(other))) {
+      return words(message);
     }
-    for (int cut = 1; cut < label.length(); cut++) {
-      if (excerpt.startsWith("…" + label.substring(cut))) {
-        return label.substring(0, cut) + excerpt.substring(1);
-      }
+    String caption = Legible.text(message.content().orElseThrow().text()).strip();
+    return caption.isEmpty() ? "(no caption)" : caption;
+  }
+
+  /** In doubt it does not: a pasted line can break anywhere, and "i.v." or "Dr." ends nothing. */
+  private static boolean startsSentence(String text, int at) {
+    char first = text.charAt(at);
+    char before = text.charAt(at - 1);
+    if ("。！？".indexOf(before) >= 0) {
+      return !Character.isDigit(first);
     }
-    return label + " " + excerpt;
-  }
-
-  private static String labelOf(Message message) {
-    return message
-        .content()
-        .filter(it -> !it.isWithdrawn())
-        .flatMap(Content::patient)
-        .map(Patient::label)
-        .orElse("");
-  }
-
-  /** From the start of a word shortly before a position. */
-  public static String around(String text, int position) {
-    int start = position <= CONTEXT_CHARS ? 0 : cutBefore(text, position - CONTEXT_CHARS);
-    int end = text.length() - start <= CHARS ? text.length() : cutBefore(text, start + CHARS);
-    return (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
-  }
-
-  /** Between words if any end nearby, so that "250" is not cut to "25". */
-  public static int cutBefore(String text, int position) {
-    BreakIterator breaks = BreakIterator.getLineInstance(Locale.ROOT);
-    breaks.setText(text);
-    int boundary = breaks.preceding(position + 1);
-    if (position - boundary <= CONTEXT_CHARS) {
-      return boundary;
+    if (at < 2 || (before != ' ' && before != '\n') || Character.isWhitespace(first)) {
+      return false;
     }
-    return Character.isLowSurrogate(text.charAt(position)) ? position - 1 : position;
+    boolean opens = Character.isLetter(first) && !Character.isLowerCase(first);
+    return switch (text.charAt(at - 2)) {
+      case '\n', '!', '?', '؟', '।' -> true;
+      case '.' -> endsSentence(text, at - 2, opens);
+      case ',', ':', ';' -> false;
+      default -> before == '\n' && (opens || "-*•".indexOf(first) >= 0);
+    };
+  }
+
+  private static boolean endsSentence(String text, int stop, boolean nextOpens) {
+    int start = stop;
+    while (start > 0 && !STOP_OR_SPACE.matches(text.charAt(start - 1))) {
+      start--;
+    }
+    boolean isShort = stop - start <= LONGEST_TITLE;
+    boolean isDotted = start > 1 && text.charAt(start - 1) == '.' && Character.isLetter(text.charAt(start - 2));
+    return !isDotted && (!isShort || (nextOpens && !Character.isUpperCase(text.charAt(start))));
   }
 
   private static Optional<List<Hash>> chunksOf(Message message) {
     return message.content().flatMap(Content::file).map(Attachment::chunks);
   }
 
-  private static String caption(Message message) {
-    String caption = Legible.text(message.content().orElseThrow().text()).strip();
-    return withPatient(message, caption.isEmpty() ? "(no caption)" : caption);
-  }
-
   private static String words(Message message) {
-    return message.content().map(Excerpt::wordsOf).orElse("A message that cannot be shown");
+    return message
+        .content()
+        .map(it -> wordsOf(it).substring(leadOf(it).strip().length()).strip())
+        .orElse("A message that cannot be shown");
   }
 }

@@ -1,5 +1,8 @@
 package org.chainmail.device.content;
 
+import com.google.common.base.CharMatcher;
+import org.chainmail.client.content.Patient;
+import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +37,7 @@ public class MessageSearch {
   private static final int LEAST_PAGES = 8;
 
   private static final int FETCHED_AT_ONCE = 2048;
-  private static final Pattern WORD = Pattern.compile("\\S+");
+  private static final CharMatcher SPACING = CharMatcher.anyOf(" -");
 
   /** A longer run without a space is no word, but a passage in a script that uses none. */
   private static final int LONGEST_WORD = 24;
@@ -42,7 +45,7 @@ public class MessageSearch {
   /**
    * A message that matches.
    *
-   * @param excerpt from just before the first word that matches
+   * @param excerpt its opening, which may end before the words that match
    */
   public record Hit(Message message, String excerpt) {}
 
@@ -153,36 +156,44 @@ public class MessageSearch {
   }
 
   public boolean matches(String title) {
-    return !query.words().isEmpty() && query.matches(title);
+    return !query.words().isEmpty() && matches(title, Patient.inTitle(title));
   }
 
-  /** Zero if there is none. */
-  public int firstMatchIn(String text) {
-    return matchesIn(text).stream().findFirst().map(Match::start).orElse(0);
-  }
-
-  public List<Match> matchesIn(String text) {
-    return WORD.matcher(text)
-        .results()
-        .filter(this::isWanted)
-        .flatMap(
+  /** A hospital number is the same however it is spaced. */
+  private boolean matches(String text, Optional<Patient> patient) {
+    String folded = Folding.fold(text);
+    String number = patient.map(it -> SPACING.removeFrom(Folding.fold(it.number()))).orElse("");
+    return query.words().stream()
+        .allMatch(
             word ->
-                word.group().length() > LONGEST_WORD
-                    ? matchesWithin(word).stream()
-                    : Stream.of(new Match(word.start(), word.end())))
-        .toList();
+                folded.contains(word)
+                    || (!SPACING.matchesAllOf(word) && number.contains(SPACING.removeFrom(word))));
+  }
+
+  /** With no regular expression, which in a browser overflows the stack on a long word. */
+  public List<Match> matchesIn(String text) {
+    List<Match> matches = new ArrayList<>();
+    int start = 0;
+    for (String word : Splitter.on(CharMatcher.whitespace()).split(text)) {
+      if (word.length() > LONGEST_WORD) {
+        matches.addAll(matchesWithin(word, start));
+      } else if (query.words().stream().anyMatch(Folding.fold(word)::contains)) {
+        matches.add(new Match(start, start + word.length()));
+      }
+      start += word.length() + 1;
+    }
+    return matches;
   }
 
   /** Folding changes lengths, so each folded character remembers where it came from. */
-  private List<Match> matchesWithin(MatchResult passage) {
-    String text = passage.group();
+  private List<Match> matchesWithin(String text, int start) {
     StringBuilder folded = new StringBuilder();
     List<Match> origins = new ArrayList<>();
     for (int at = 0; at < text.length(); ) {
       int end = at + Character.charCount(text.codePointAt(at));
       folded.append(Folding.fold(text.substring(at, end)));
       while (origins.size() < folded.length()) {
-        origins.add(new Match(passage.start() + at, passage.start() + end));
+        origins.add(new Match(start + at, start + end));
       }
       at = end;
     }
@@ -196,10 +207,6 @@ public class MessageSearch {
     return Spans.of(found).list().stream()
         .map(span -> new Match((int) span.from(), (int) span.through() + 1))
         .toList();
-  }
-
-  private boolean isWanted(MatchResult word) {
-    return query.words().stream().anyMatch(Folding.fold(word.group())::contains);
   }
 
   private boolean fetch(Cursor cursor) {
@@ -231,11 +238,11 @@ public class MessageSearch {
     }
   }
 
-  private Optional<Hit> hit(Message message) {
+  /** Empty unless it holds every word. */
+  public Optional<Hit> hit(Message message) {
     return message
         .content()
-        .map(Excerpt::wordsOf)
-        .filter(query::matches)
-        .map(words -> new Hit(message, Excerpt.around(message, firstMatchIn(words))));
+        .filter(it -> matches(Excerpt.wordsOf(it), it.patient()))
+        .map(_ -> new Hit(message, Excerpt.of(message, Excerpt.MOST_CHARS)));
   }
 }

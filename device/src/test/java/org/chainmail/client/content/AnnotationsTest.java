@@ -98,11 +98,11 @@ class AnnotationsTest {
   }
 
   @Test
-  void anExcerptFromAnywhereNamesItsPatientOnce() {
+  void anExcerptOfAnyLengthNamesItsPatientOnce() {
     Message note = message(1, "doctor", Content.of("No known allergies. ".repeat(30)).about(JANE));
 
-    for (int position = 0; position < 600; position++) {
-      assertThat(Excerpt.around(note, position)).startsWith(JANE.label()).containsOnlyOnce("4711");
+    for (int chars = 0; chars < 600; chars++) {
+      assertThat(Excerpt.of(note, chars)).startsWith(JANE.label()).containsOnlyOnce("4711");
     }
   }
 
@@ -122,17 +122,6 @@ class AnnotationsTest {
             false,
             Optional.empty()));
     return reader.mayBeCorrected(order);
-  }
-
-  @Test
-  void versionsThatDifferOnlyFarInAreQuotedFromThere() {
-    String history = "No known allergies. ".repeat(30);
-    Message order = message(1, "doctor", Content.of(history + "Give 50 mg"));
-    Message correction = message(2, "doctor", correcting(order, history + "Give 5 mg"));
-
-    assertThat(Excerpt.contrasting(order, correction)).matches("….{0,48}Give 50 mg");
-    assertThat(Excerpt.contrasting(correction, order)).matches("….{0,48}Give 5 mg");
-    assertThat(Excerpt.around("a ".repeat(139) + "2500 mg", 0)).endsWith("a …");
   }
 
   @Test

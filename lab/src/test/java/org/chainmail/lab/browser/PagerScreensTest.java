@@ -196,7 +196,7 @@ class PagerScreensTest extends WardTest {
     tab.search("penicillin");
 
     assertThat(tab.find(".hit")).containsText("Jane Doe, 4711");
-    assertThat(tab.find(".hit mark")).hasText("penicillin");
+    assertThat(tab.find(".hit .further")).isVisible();
   }
 
   @Test
@@ -278,6 +278,8 @@ class PagerScreensTest extends WardTest {
     nadia.found(board.titleOf(2), colleague("Bea Novak"));
     tab.open(board.titleOf(1)).press("Post a notice, or count answers");
     tab.find("dialog textarea").fill("Fire drill at noon");
+    tab.keys("Escape");
+    tab.press("Post a notice, or count answers");
     tab.press("Post");
 
     Tab reader = browse(oscar);

@@ -71,6 +71,11 @@ class RestoredPageTest extends BrowserTest {
     assertThat(tablet.line("Ward 7")).containsText("2 mg");
     assertThat(tablet.find(".line")).hasCount(1);
     assertThat(tablet.find(".line .count")).hasCount(0);
+
+    hers.actOn("insulin 6 units", "Withdraw");
+    assertThat(hers.find("dialog h2")).containsText("#1 from before the restore");
+    hers.press("Withdraw it");
+    assertThat(hers.find(".withdrawal")).containsText("#1 from before the restore");
   }
 
   @Test

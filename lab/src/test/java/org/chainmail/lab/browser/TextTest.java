@@ -78,6 +78,7 @@ class TextTest extends WardTest {
             请看https://a.example/heparin.pdf，然后给4床停用肝素。
             （https://b.example/wiki/B型肝炎）を参照
             https://c.example/heparin.pdfを見て
+            https://c.example/guide请给5毫克
             https://d.example/wiki/维生素K缺乏。好
             https://e.example/x،ثم\
             """);
@@ -88,6 +89,7 @@ class TextTest extends WardTest {
             "https://a.example/heparin.pdf",
             "https://b.example/wiki/B型肝炎",
             "https://c.example/heparin.pdf",
+            "https://c.example/guide",
             "https://d.example/wiki/维生素K缺乏",
             "https://e.example/x");
   }

@@ -1,8 +1,8 @@
 package org.chainmail.page;
 
-import org.chainmail.client.content.Excerpt;
-
 import static org.chainmail.client.content.Excerpt.MOST_CHARS;
+
+import org.chainmail.client.content.Excerpt;
 
 /**
  * Two versions of a message, to be read side by side. Only an end that both have is left out, so a
@@ -15,7 +15,9 @@ record Contrast(String withdrawn, String standing) {
     if (longest > MOST_CHARS && chars > 0) {
       String rest = withdrawn.substring(Excerpt.keptOf(withdrawn, chars));
       int kept = standing.length() - rest.length();
-      if (standing.endsWith(rest) && kept > 0 && rest.length() < withdrawn.length()
+      if (standing.endsWith(rest)
+          && kept > 0
+          && rest.length() < withdrawn.length()
           && Excerpt.keptOf(standing, kept) == kept) {
         return new Contrast(Excerpt.of(withdrawn, chars), Excerpt.of(standing, kept));
       }

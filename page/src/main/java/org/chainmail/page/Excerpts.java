@@ -1,7 +1,6 @@
 package org.chainmail.page;
 
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caution;

@@ -1,14 +1,14 @@
 package org.chainmail.page;
 
-import org.chainmail.client.Item;
-import org.chainmail.client.Summary;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.store.Recent;
 import org.chainmail.device.ConversationCore;
@@ -138,13 +138,15 @@ final class SearchRoutes {
                 .filter(message -> search.hit(message).isPresent())
                 .map(message -> hit(search, part, message))
                 .toList();
-    readings.readBackTo(from, part, call, () -> call.answer(new Shown.LaterHits(hits.get(), through)));
+    readings.readBackTo(
+        from, part, call, () -> call.answer(new Shown.LaterHits(hits.get(), through)));
   }
 
   private Shown.Hit hit(MessageSearch search, ConversationCore part, Message message) {
     Excerpts excerpts = presenter.excerpts(Routes.summaryOf(part), message.index());
     Shown.Excerpt excerpt = excerpts.of(message, Excerpt.MOST_CHARS);
-    String words = excerpts.annotations().completed(message).content().map(Excerpt::wordsOf).orElse("");
+    String words =
+        excerpts.annotations().completed(message).content().map(Excerpt::wordsOf).orElse("");
     String sought =
         search.matchesIn(words).stream()
             .findFirst()

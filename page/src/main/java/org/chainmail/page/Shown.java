@@ -217,7 +217,8 @@ final class Shown {
       int level,
       @Nullable Absence offDuty) {}
 
-  record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks, String sought) {}
+  record Hit(
+      String conversation, Excerpt excerpt, List<MessageSearch.Match> marks, String sought) {}
 
   record LaterHits(List<Hit> hits, long through) {}
 

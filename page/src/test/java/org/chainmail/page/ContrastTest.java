@@ -2,12 +2,11 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.BiConsumer;
-import org.chainmail.client.content.Excerpt;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import org.chainmail.client.content.Excerpt;
 import org.junit.jupiter.api.Test;
 
 class ContrastTest {

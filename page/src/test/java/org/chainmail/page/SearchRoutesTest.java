@@ -2,14 +2,14 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.client.content.Content;
-import java.util.List;
-import org.chainmail.device.content.MessageSearch;
-import org.chainmail.client.content.Patient;
 import com.grack.nanojson.JsonObject;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
+import org.chainmail.device.content.MessageSearch;
 import org.junit.jupiter.api.Test;
 
 class SearchRoutesTest extends WritingTest {

@@ -4,25 +4,25 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.chainmail.client.content.Excerpt;
-import java.util.Arrays;
-import java.util.Base64;
-import org.chainmail.client.people.Board;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import org.chainmail.frames.Folding;
-import java.util.HexFormat;
-import java.io.IOException;
-import org.chainmail.client.text.Legible;
-import java.util.List;
-import org.chainmail.device.content.MessageSearch;
 import com.google.common.base.Splitter;
-import java.util.stream.Stream;
 import com.grack.nanojson.JsonParser;
 import com.grack.nanojson.JsonParserException;
-import org.chainmail.wire.relay.Failure;
+import java.io.IOException;
 import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.client.content.Excerpt;
+import org.chainmail.client.people.Board;
+import org.chainmail.client.text.Legible;
+import org.chainmail.device.content.MessageSearch;
+import org.chainmail.frames.Folding;
 import org.chainmail.page.Json;
+import org.chainmail.wire.relay.Failure;
 
 /** Random Unicode of every length, through each call that a device or the page makes on text. */
 final class TextStories extends Stories {
@@ -129,7 +129,8 @@ final class TextStories extends Stories {
 
   @SuppressWarnings("JdkObsolete") // TeaVM has only this form.
   private static String unescaped(byte[] bytes) throws IOException {
-    String escaped = String.join("%", Splitter.fixedLength(2).split(HexFormat.of().formatHex(bytes)));
+    String escaped =
+        String.join("%", Splitter.fixedLength(2).split(HexFormat.of().formatHex(bytes)));
     return URLDecoder.decode("%" + escaped, "UTF-8");
   }
 

@@ -1,11 +1,11 @@
 package org.chainmail.client.content;
 
-import org.chainmail.protocol.Hash;
-import org.chainmail.client.text.Legible;
-import java.util.List;
-import org.chainmail.client.Message;
-import java.util.Optional;
 import com.google.common.base.CharMatcher;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Message;
+import org.chainmail.client.text.Legible;
+import org.chainmail.protocol.Hash;
 
 /**
  * Short forms of messages. Any earlier word can change what a dose means, so an excerpt starts
@@ -105,7 +105,8 @@ public final class Excerpt {
       start--;
     }
     boolean isShort = stop - start <= LONGEST_TITLE;
-    boolean isDotted = start > 1 && text.charAt(start - 1) == '.' && Character.isLetter(text.charAt(start - 2));
+    boolean isDotted =
+        start > 1 && text.charAt(start - 1) == '.' && Character.isLetter(text.charAt(start - 2));
     return !isDotted && (!isShort || (nextOpens && !Character.isUpperCase(text.charAt(start))));
   }
 

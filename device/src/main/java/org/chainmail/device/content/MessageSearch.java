@@ -1,7 +1,6 @@
 package org.chainmail.device.content;
 
 import com.google.common.base.CharMatcher;
-import org.chainmail.client.content.Patient;
 import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,9 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
@@ -22,6 +18,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
 import org.chainmail.client.content.Excerpt;
+import org.chainmail.client.content.Patient;
 import org.chainmail.frames.Folding;
 import org.chainmail.protocol.ConversationId;
 

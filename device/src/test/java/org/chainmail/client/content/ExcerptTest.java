@@ -1,11 +1,11 @@
 package org.chainmail.client.content;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ExcerptTest {
   private static final List<String> SENTENCES =

@@ -161,7 +161,7 @@ class PagerScreensTest extends WardTest {
   @Test
   void aCorrectionIsWrittenUnderItsOwnPatientAndNotTheConversations() {
     String title = Patient.retitled("Triage", Optional.of(new Patient("John Roe", "12")));
-    nadia.device().conversation(ward).rename(title).settled().join();
+    nadia.device().conversation(ward).tag(Patient.inTitle(title)).settled().join();
     nadia.say(ward, Content.of("10 mg").about(new Patient("Jane Doe", "4711")));
 
     tab.open(title).actOn("10 mg", "Correct");

@@ -3,11 +3,10 @@ package org.chainmail.lab.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.client.content.Content;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import com.microsoft.playwright.Route;
+import java.io.IOException;
+import org.chainmail.client.content.Content;
+import org.junit.jupiter.api.Test;
 
 /** A message that is shown away from its own row says no more and no less than it does there. */
 class QuotingTest extends WardTest {

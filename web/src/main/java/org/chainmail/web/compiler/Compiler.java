@@ -45,7 +45,7 @@ public final class Compiler {
                 ProtobufTrimmer.class,
                 HpkeTrimmer.class,
                 UnicodeTables.class,
- SaturatingCasts.class,
+                SaturatingCasts.class,
                 CollectionRepairs.class),
             Stream.of(moreTransformers))
         .forEach(transformer -> tool.getTransformers().add(transformer.getName()));

@@ -1,24 +1,25 @@
 package org.chainmail.web.compiler;
 
 import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.web.js.Casts;
 import org.teavm.model.ClassHolder;
 import org.teavm.model.ClassHolderTransformer;
 import org.teavm.model.ClassHolderTransformerContext;
 import org.teavm.model.Instruction;
-import org.teavm.model.instructions.InvocationType;
-import org.teavm.model.instructions.InvokeInstruction;
-import java.util.List;
 import org.teavm.model.MethodHolder;
 import org.teavm.model.MethodReference;
 import org.teavm.model.instructions.CastNumberInstruction;
+import org.teavm.model.instructions.InvocationType;
+import org.teavm.model.instructions.InvokeInstruction;
 import org.teavm.model.instructions.NumericOperandType;
-import org.chainmail.web.js.Casts;
 
 /** In TeaVM a double that is too large for an integer wraps round. */
 public final class SaturatingCasts implements ClassHolderTransformer {
   @Override
   public void transformClass(ClassHolder type, ClassHolderTransformerContext context) {
-    if (!type.getName().startsWith("org.chainmail.") || type.getName().equals(Casts.class.getName())) {
+    if (!type.getName().startsWith("org.chainmail.")
+        || type.getName().equals(Casts.class.getName())) {
       return;
     }
     List<Instruction> all = new ArrayList<>();

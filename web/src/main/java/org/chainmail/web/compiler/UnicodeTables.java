@@ -1,9 +1,9 @@
 package org.chainmail.web.compiler;
 
-import java.util.ArrayList;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
 import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.chainmail.frames.Folding;
@@ -24,8 +24,10 @@ public final class UnicodeTables implements ClassHolderTransformer {
   public void transformClass(ClassHolder type, ClassHolderTransformerContext context) {
     switch (type.getName()) {
       case "org.chainmail.web.patch.FoldingPatch" -> fill(type, foldings(), context);
-      case "org.chainmail.web.patch.CharacterPatch$Directions" -> fill(type, runs(Character::getDirectionality), context);
-      case "org.chainmail.web.patch.CharacterPatch$Types" -> fill(type, runs(Character::getType), context);
+      case "org.chainmail.web.patch.CharacterPatch$Directions" ->
+          fill(type, runs(Character::getDirectionality), context);
+      case "org.chainmail.web.patch.CharacterPatch$Types" ->
+          fill(type, runs(Character::getType), context);
       default -> {}
     }
   }

@@ -1,8 +1,8 @@
 package org.chainmail.web.js;
 
-import org.teavm.jso.typedarrays.Int8Array;
 import org.teavm.jso.JSBody;
 import org.teavm.jso.JSObject;
+import org.teavm.jso.typedarrays.Int8Array;
 
 /** The browser's own coders. TeaVM's damage a character that lies on the edge of their buffers. */
 public final class Utf8 {

@@ -1,9 +1,9 @@
 package org.chainmail.web.patch;
 
-import java.util.Arrays;
-import java.util.Base64;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.BaseEncoding;
+import java.util.Arrays;
+import java.util.Base64;
 import org.chainmail.web.compiler.Patch;
 
 /** TeaVM's own makes something of any text, however damaged. */
@@ -17,7 +17,8 @@ public final class Base64DecoderPatch {
       throw new IllegalArgumentException("wrong padding");
     }
     // A decoder shows its alphabet only by what it makes of a sign.
-    boolean isForUrls = Arrays.equals(decoder.decode(new byte[] {'A', 'A', 'A', '-'}), new byte[] {0, 0, 62});
+    boolean isForUrls =
+        Arrays.equals(decoder.decode(new byte[] {'A', 'A', 'A', '-'}), new byte[] {0, 0, 62});
     return (isForUrls ? BaseEncoding.base64Url() : BaseEncoding.base64()).decode(text);
   }
 }

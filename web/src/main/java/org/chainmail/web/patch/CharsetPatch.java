@@ -1,11 +1,11 @@
 package org.chainmail.web.patch;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.charset.UnsupportedCharsetException;
+import java.util.Arrays;
 import org.chainmail.web.compiler.Patch;
 import org.chainmail.web.js.Utf8;
 

@@ -1,7 +1,7 @@
 package org.chainmail.web.patch;
 
-import java.util.stream.Collectors;
 import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import org.chainmail.web.compiler.Patch;
 
 /** TeaVM's own drops the separators after empty first elements. */
@@ -10,7 +10,8 @@ public final class CollectorsPatch {
   private CollectorsPatch() {}
 
   @Patch.Static
-  public static Collector<CharSequence, ?, String> joining(CharSequence separator, CharSequence prefix, CharSequence suffix) {
+  public static Collector<CharSequence, ?, String> joining(
+      CharSequence separator, CharSequence prefix, CharSequence suffix) {
     return Collectors.collectingAndThen(
         Collectors.<CharSequence>toList(), all -> prefix + String.join(separator, all) + suffix);
   }

@@ -10,6 +10,7 @@ public final class LinkedHashMapPatch {
   private LinkedHashMapPatch() {}
 
   public static boolean remove(Map<?, ?> map, Object key, Object value) {
-    return map.entrySet().removeIf(it -> Objects.equals(it.getKey(), key) && Objects.equals(it.getValue(), value));
+    return map.entrySet()
+        .removeIf(it -> Objects.equals(it.getKey(), key) && Objects.equals(it.getValue(), value));
   }
 }

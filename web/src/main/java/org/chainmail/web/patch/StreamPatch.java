@@ -1,15 +1,15 @@
 package org.chainmail.web.patch;
 
+import com.google.common.collect.AbstractIterator;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.Spliterators;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import com.google.common.collect.AbstractIterator;
-import java.util.Spliterators;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.chainmail.web.compiler.Patch;
+import org.jspecify.annotations.Nullable;
 
 /** TeaVM's own takes each step before it is asked for. */
 @Patch("java.util.stream.Stream")

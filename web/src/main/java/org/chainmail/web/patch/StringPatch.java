@@ -2,7 +2,6 @@ package org.chainmail.web.patch;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Locale;
 import org.chainmail.web.compiler.Patch;

@@ -1,11 +1,11 @@
 package org.chainmail.web.patch;
 
+import java.util.AbstractMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.AbstractMap;
-import org.jspecify.annotations.Nullable;
 import org.chainmail.web.compiler.Patch;
+import org.jspecify.annotations.Nullable;
 
 /** TeaVM's own throw if the view is empty. */
 @Patch("java.util.TreeMap$MapView")

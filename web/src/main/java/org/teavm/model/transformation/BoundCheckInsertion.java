@@ -1,13 +1,14 @@
 package org.teavm.model.transformation;
 
-import org.teavm.model.BasicBlock;
 import java.util.HashMap;
-import org.teavm.model.Instruction;
 import java.util.Map;
-import org.teavm.model.MethodReference;
 import org.jspecify.annotations.Nullable;
+import org.teavm.model.BasicBlock;
+import org.teavm.model.Instruction;
+import org.teavm.model.MethodReference;
 import org.teavm.model.Program;
 import org.teavm.model.Variable;
+import org.teavm.model.instructions.AssignInstruction;
 import org.teavm.model.instructions.BoundCheckInstruction;
 import org.teavm.model.instructions.ConstructArrayInstruction;
 import org.teavm.model.instructions.GetElementInstruction;
@@ -15,7 +16,6 @@ import org.teavm.model.instructions.IntegerConstantInstruction;
 import org.teavm.model.instructions.NullCheckInstruction;
 import org.teavm.model.instructions.PutElementInstruction;
 import org.teavm.model.instructions.UnwrapArrayInstruction;
-import org.teavm.model.instructions.AssignInstruction;
 
 /**
  * Hides TeaVM's class of this name, by coming before it on the class path. That one leaves out
@@ -34,8 +34,10 @@ public final class BoundCheckInsertion {
           case AssignInstruction it -> known.put(it.getReceiver(), known.get(it.getAssignee()));
           case NullCheckInstruction it -> known.put(it.getReceiver(), known.get(it.getValue()));
           case UnwrapArrayInstruction it -> known.put(it.getReceiver(), known.get(it.getArray()));
-          case GetElementInstruction it -> it.setIndex(checked(it, it.getArray(), it.getIndex(), known));
-          case PutElementInstruction it -> it.setIndex(checked(it, it.getArray(), it.getIndex(), known));
+          case GetElementInstruction it ->
+              it.setIndex(checked(it, it.getArray(), it.getIndex(), known));
+          case PutElementInstruction it ->
+              it.setIndex(checked(it, it.getArray(), it.getIndex(), known));
           default -> {}
         }
       }

@@ -54,7 +54,6 @@ export function standingPanel(open, { standing, waitingFor, restored }) {
     ${waitingFor.includes("SUCCESSOR") ? closedByRelay(open, waitingFor.includes("OPERATOR")) : nothing}
     ${restored && !open.summary.goesOnIn && !waitingFor.includes("SUCCESSOR") ? afterRestore() : nothing}
     ${open.summary.unchecked > 0 ? unchecked(open.summary.unchecked) : nothing}
-    ${waitingFor.includes("SECOND_WITNESS") ? oneWitness() : nothing}
     ${waitingFor.includes("KEY") ? keys() : nothing}
     ${waitingFor.includes("CONFIRMATION") ? unconfirmedJoin(open) : nothing}
     ${waitingFor.includes("REVOCATION_LIST") ? staleRevocations() : standing.revocationsAt > 0 ? oldRevocations(standing.revocationsAt) : nothing}
@@ -154,19 +153,6 @@ const afterRestore = () => html`
       <h3>The servers were restored from a backup</h3>
       <p>Write as usual. Members' devices give back whatever the backup lacked.</p>
       <p>Until everyone has been online, the last messages from before then may be missing.</p>
-    </div>
-  </div>
-`;
-
-const oneWitness = () => html`
-  <div class="panel caution" role="status">
-    ${icon("clock")}
-    <div>
-      <h3>Check the list of members</h3>
-      <p>
-        One of two witnesses has not answered since the restore. Someone who was removed just before
-        it may still be listed.
-      </p>
     </div>
   </div>
 `;

@@ -168,9 +168,12 @@ record ClusterReport(
             ? "\nSome replicas cannot leave their node, because no other has room for them. Add a node."
             : "";
     String witness =
-        health().count(ShardStatus::getUnwitnessed) > 0
-            ? "\nNo receipt is given until enough of its shard's witnesses have heard of it: two of three, or one of two. Start them, or mend the network between them and the nodes."
-            : "";
+        status.getShardsList().stream()
+            .filter(ShardStatus::getUnwitnessed)
+            .map(shard -> shard.getWaitsFor().isEmpty() ? "the witnesses" : shard.getWaitsFor())
+            .distinct()
+            .map("\nMessages wait for %s. No receipt is given until enough of its shard's witnesses have heard of it. Start them, or mend the network between them and the nodes. If one is lost for good, start an empty one in its place, or take it off the authority's list."::formatted)
+            .collect(joining());
     return outside
         + witness
         + status.getShardsList().stream()
@@ -214,8 +217,8 @@ record ClusterReport(
     if (shard.getAwaitsResumption()) {
       return "MAY LACK SAVED ENTRIES";
     }
-    return shard.getMoving()
-        ? "moving"
+    if (!shard.getWaitsFor().isEmpty()) { return "waits for " + shard.getWaitsFor(); }
+ return shard.getMoving() ? "moving"
         : health()
             .zoneWithMajority(shard)
             .map(zone -> "would stop with zone " + zone)
@@ -342,7 +345,8 @@ record ClusterReport(
         .put("leader", shard.getLeader().isEmpty() ? null : shard.getLeader())
         .put("replicas", replicaNodes(shard))
         .put("unwitnessed", shard.getUnwitnessed())
-        .put("disputed", shard.getDisputed())
+        .put("waits_for", shard.getWaitsFor().isEmpty() ? null : shard.getWaitsFor())
+.put("disputed", shard.getDisputed())
         .put("bytes_per_second", shard.getBytesASecond())
         .put("size_mib", shard.getSizeMib())
         .put("crowded", shard.getCrowded())

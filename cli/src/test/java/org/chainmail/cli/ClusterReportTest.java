@@ -62,10 +62,10 @@ class ClusterReportTest {
   void aShardThatReachesNoWitnessIsNamedWithTheRemedy() {
     var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true);
     status.addNodesBuilder().setSpec(NodeSpec.newBuilder().setName("n0")).setUp(true);
-    status.addShardsBuilder().setUnwitnessed(true);
+    status.addShardsBuilder().setUnwitnessed(true).setWaitsFor("the witness at w:7410");
     assertThat(new ClusterReport(status.build(), List.of()).toString())
         .startsWith("UNAVAILABLE: 1 of 1 shards reach too few witnesses")
-        .contains("Start them");
+        .contains("Messages wait for the witness at w:7410.", "Start them");
   }
 
   @Test

@@ -128,15 +128,12 @@ class OutboxIT extends SharedWard {
   }
 
   @Test
-  void aRemovalThatNoWitnessKeepsIsNotCalledDoneByALaterCommand() {
+  void aRemovalThatNoWitnessKeepsIsNotCalledDoneByALaterCommand() throws IOException {
     String chat = ward.create("alice", "Unwitnessed", "bob,carol");
-    ward.onCluster("cluster", "stop", "w1").succeeds();
-    try {
+    try (var _ = new WitnessForNodes(ward)) {
       ward.as("alice", "remove", chat, "carol", "--wait=2").exitsWith(Exit.PENDING);
       ward.as("alice", "outbox", chat, "--wait=2").exitsWith(Exit.PENDING);
-    } finally {
-      ward.onCluster("cluster", "start", "w1").succeeds();
-    }
+    } 
 
     ward.as("alice", "outbox", chat).succeeds();
   }

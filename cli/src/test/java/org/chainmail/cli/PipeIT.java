@@ -189,21 +189,16 @@ class PipeIT extends SharedWard {
   }
 
   @Test
-  void aRemovalThatWaitsForTheWitnessHoldsUpNoLaterRequest() {
-    chat = ward.create("alice", "Unwitnessed", "lab,clerk");
+  void aRemovalThatWaitsForTheWitnessHoldsUpNoLaterRequest() throws IOException { chat = ward.create("alice", "Unwitnessed", "lab,clerk");
     Typed pipe = ward.as("alice", "pipe");
     ask(pipe, "'text':'hello'");
-    ward.onCluster("cluster", "stop", "w1").succeeds();
-    try {
+    try (var _ = new WitnessForNodes(ward)) {
       pipe.input(
           List.of(
               request("members", "a", "'remove':['lab']"),
               request("members", "b", "'remove':['clerk']"),
               request("status", "s", "'from':0")));
-      assertThat(answerTo(pipe, "s").path("members").toString()).isEqualTo("[\"alice\"]");
-    } finally {
-      ward.up();
-    }
+      assertThat(answerTo(pipe, "s").path("members").toString()).isEqualTo("[\"alice\"]"); }
   }
 
   @Test

@@ -92,8 +92,13 @@ final class StatusView {
     for (String node : Groups.hosts(placement)) {
       status.setSizeMib(Math.max(status.getSizeMib(), reports.of(node, shard).getCopyMib()));
       status.addReplicas(reports.of(node, shard).getStatus().toBuilder().setNode(node));
-      if (reports.of(node, shard).hasBackup()) {
-        status.putBackup(node, reports.of(node, shard).getBackup());
+      ReplicaReport replica = reports.of(node, shard);
+      String awaited = status.getUnwitnessed() ? replica.getUnreached() : status.getLeader().isEmpty() ? replica.getWaitsFor() : "";
+      if (!awaited.isEmpty()) {
+        status.setWaitsFor(awaited);
+      }
+      if (replica.hasBackup()) {
+        status.putBackup(node, replica.getBackup());
       }
     }
     return status;

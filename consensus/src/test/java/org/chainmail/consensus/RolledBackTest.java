@@ -1,4 +1,5 @@
 package org.chainmail.consensus;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
@@ -215,8 +216,47 @@ class RolledBackTest {
   }
 
   @Test
-  void aNodeThatHoldsNoReplicaCanCloseOnlyAShardThatIsMadeAgain() {
-    witness.lodge(0, "gateway", FAR);
+  void oldCopiesAreExposedByALaterHostThatTheyNeverKnew() {
+    witness.lodge(0, "newcomer", aheadOfTheDisks());
+
+    assertThat(closedAfterStart()).containsExactly(true);
+  }
+
+  @Test
+  void soAreReplicasThatNeverRestarted() {
+    Position ahead = aheadOfTheDisks();
+    assertThat(closedAfterStart()).containsExactly(false);
+
+    witness.lodge(0, "newcomer", ahead);
+
+    await().until(() -> closed().equals(List.of(true)));
+  }
+
+  private Position aheadOfTheDisks() {
+    closedAfterStart();
+    cluster.nodes.forEach(TestNode::crash);
+    return Positions.of(furthest().getTerm() + 100, furthest().getIndex() + 1_000);
+  }
+
+  @Test
+  void aReplicaThatRestartsBesideOthersWhichReachNoWitnessWaitsForTheRecord() {
+    closedAfterStart();
+    TestNode restarted = cluster.nodes.getFirst();
+    restarted.crash();
+    witness.answers = false;
+    witness.cutOff = Set.of("n2", "n3");
+    await().until(() -> cluster.anyUp().status().getShards(0).getUnwitnessed());
+
+    restarted.start();
+
+    await().until(() -> !restarted.status().getWaitsFor().isEmpty());
+    assertThat(restarted.state(0)).isEqualTo(ReplicaStatus.State.UNCONFIRMED);
+    witness.cutOff = Set.of();
+    assertThat(closed()).containsExactly(false);
+  }
+
+  @Test
+  void anyNodesWordClosesAShardThatIsMadeAgain() {
     witness.lodge(1, "gateway", FAR);
     assertThat(closedAfterStart()).containsExactly(false);
 

@@ -67,11 +67,10 @@ public record Status(
     ADMIN("an admin to confirm you, since only a revoked device added you"),
     REMOVAL("an admin's device to repeat a removal that a restore lost"),
     WITNESS(
-        "the witness and the relay to say who was removed before the restore, or who was added before a device was revoked"),
+        "the witnesses and the relay to say who was removed before the restore, or who was added before a device was revoked"),
     RECORD(
         "the witness to record a change, which is in force, but which a restore could still undo"),
-    SECOND_WITNESS(
-        "a second witness to say who was removed before the restore. Sends go on, so check the members"),
+    
     DECREE("the records policy or rota that has replaced the one here"),
     ROSTER("the history of who was added and removed to be verified"),
     REVOCATION_LIST("a current list of revoked devices"),

@@ -88,7 +88,7 @@ final class Clearance {
     return words.stream().anyMatch(word -> WitnessRule.lacks(end, word)) || holdsARivalOf(words);
   }
 
-  /** What the hosts have lodged, by the witnesses heard so far. A closed shard reuses no index. */
+  /** What the nodes have lodged, by the witnesses heard so far. A closed shard reuses no index. */
   List<Position> words() {
     return context.isClosed() ? List.of() : context.witnesses().heardSoFar();
   }

@@ -156,7 +156,7 @@ final class LeaderDuties {
       log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
       changingVoters = true;
       seconding.stopAsking();
-      // The witnesses hear of this entry from a host that copies of the disks from before know.
+      // Release 0.5.0 counts only the word of a host that its disk knows, so one lodges this.
       node.apply(
           new Task(
               ByteBuffer.allocate(0),

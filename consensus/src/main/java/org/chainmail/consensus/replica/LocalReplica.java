@@ -462,7 +462,8 @@ final class LocalReplica implements Replica {
                 // The others take a leader's for how far receipts have gone.
                 .setAppliedPosition(leaderTerm != 0 ? gate.shownOf(appliedIndex) : appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
-        .setWaitsFor(readmission.awaitsWitnesses() ? context.services().outside().awaited() : "")
+        .setWaitsFor(readmission.awaited())
+.setUnreached(context.witnesses().unreached())
         .setUnwitnessed(context.witnesses().areOutOfReach())
         .setDisputed(readmission.isDisputed())
         .setHoldsOutput(forWitnesses.any())

@@ -82,7 +82,12 @@ public interface OutsideRecord {
   }
 
   /** Who has yet to answer, while {@link #lodged} is empty. */
-  default String awaited() {
+  default String awaited(Panel panel) {
+    return "the witnesses";
+  }
+
+  /** Who does not answer, while {@link #canLodge} is false. */
+  default String unreached(Panel panel) {
     return "the witnesses";
   }
 

@@ -1,4 +1,5 @@
 package org.chainmail.consensus.replica;
+import org.chainmail.consensus.placement.NodeReports;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -73,7 +74,7 @@ final class Readmission {
   private volatile boolean behindRecord;
   private volatile boolean disputed;
   private long unrefutedAtNanos = System.nanoTime();
-  private Panel panel;
+  private volatile Panel panel;
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
 
@@ -107,9 +108,8 @@ final class Readmission {
     return behindRecord;
   }
 
-  boolean awaitsWitnesses() {
-    return awaitsWitnesses && !serving;
-  }
+  /** Who outside the cluster must answer before this replica takes part, or nothing. */
+  String awaited() { return awaitsWitnesses && !serving ? context.services().outside().awaited(panel) : ""; }
 
   /** See {@link Lineage#isDisputed}. */
   boolean isDisputed() {
@@ -330,11 +330,9 @@ final class Readmission {
       return;
     }
     // Only the witnesses know how much of this log the shard had committed before it closed.
-    awaitsWitnesses =
-        found.lost()
-            && isOpenShardsVoter(placement)
-            && own.getLast().getIndex() > 0
-            && committed.isEmpty();
+    boolean mayCut = found.lost() && own.getLast().getIndex() > 0;
+    boolean unvouched = !found.lost() && !confirmed() && !isAnyWitnessed(placement, replies);
+    awaitsWitnesses = (mayCut || unvouched) && isOpenShardsVoter(placement) && committed.isEmpty();
     if (awaitsWitnesses || !closing.mayJoin(replies.values())) {
       return;
     }
@@ -379,6 +377,14 @@ final class Readmission {
     afterRound.run();
   }
 
+  /** Replicas that reach too few witnesses may have been resumed, and not know it yet. */
+  private boolean isAnyWitnessed(Placement placement, Map<String, ProbeReply> replies) {
+    NodeReports reports = context.services().reports();
+    return placement.getVotersList().stream()
+        .filter(voter -> replies.getOrDefault(voter, EMPTY_DISK).getServing())
+        .anyMatch(voter -> reports.isUp(voter) && !reports.of(voter, context.group()).getUnwitnessed());
+  }
+
   /** A replica of an earlier release may already serve in term 0. */
   private boolean isBeingCreated(Floor found, Map<String, ProbeReply> replies) {
     return !confirmed()
@@ -419,7 +425,7 @@ final class Readmission {
       return true;
     }
     Map<String, Position> committed = round.committed.orElse(Map.of());
-    boolean behind = isBehind(best, committed, round.placement);
+    boolean behind = isBehind(best, committed);
     if (behind) {
       log.error(
           "{} is behind what had been committed, by the word of {}",
@@ -429,17 +435,9 @@ final class Readmission {
     return behind;
   }
 
-  /**
-   * Whatever follows a log is first committed by one of its hosts, so no other node's word is
-   * needed. A shard that is made again may have had any hosts, and loses nothing by closing.
-   */
-  private boolean isBehind(Position best, Map<String, Position> lodged, Placement placement) {
-    return lodged.entrySet().stream()
-        .anyMatch(
-            word ->
-                WitnessRule.lacks(best, word.getValue())
-                    && (best.equals(Positions.START)
-                        || Groups.hosts(placement).contains(word.getKey())));
+  /** Any node's word counts, as the shard may have moved to hosts that this disk never knew. */
+  private boolean isBehind(Position best, Map<String, Position> lodged) {
+    return lodged.values().stream().anyMatch(word -> WitnessRule.lacks(best, word));
   }
 
   private Map<String, ProbeReply> withAbandoned(

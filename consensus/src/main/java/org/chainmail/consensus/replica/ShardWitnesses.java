@@ -64,15 +64,9 @@ final class ShardWitnesses {
     outside.onLodgedByAnother(OPEN | shard, committed, witness);
   }
 
-  /** The commits that the hosts have lodged, by the witnesses heard so far. */
+  /** Every node's last commit, by the witnesses heard so far. An old map lacks the later hosts. */
   List<Position> heardSoFar() {
-    return Stream.concat(ofHosts(OPEN), ofHosts(CLOSED)).toList();
-  }
-
-  private Stream<Position> ofHosts(int kind) {
-    return outside.heardSoFar(cluster(), kind | shard).entrySet().stream()
-        .filter(word -> Groups.hosts(context.placement()).contains(word.getKey()))
-        .map(Map.Entry::getValue);
+    return Stream.of(OPEN, CLOSED).flatMap(kind -> outside.heardSoFar(cluster(), kind | shard).values().stream()).toList();
   }
 
   /** Each node's last commit. Empty until enough have answered, for a log that names that panel. */
@@ -110,6 +104,11 @@ final class ShardWitnesses {
   /** Whether this replica could give no receipt as leader, because it reaches too few. */
   boolean areOutOfReach() {
     return !outside.canLodge(panel());
+  }
+
+  /** Who keeps it from giving receipts, or nothing. */
+  String unreached() {
+    return areOutOfReach() ? outside.unreached(panel()) : "";
   }
 
   boolean knewItInAnEarlierCluster() {

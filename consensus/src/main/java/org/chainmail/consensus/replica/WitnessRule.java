@@ -1,4 +1,5 @@
 package org.chainmail.consensus.replica;
+import com.google.common.collect.Sets;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -13,19 +14,19 @@ import org.chainmail.consensus.storage.Positions;
 public final class WitnessRule {
   private WitnessRule() {}
 
-  /** A lone witness would stop all chat with it, so only then may a receipt go without one. */
-  public static boolean mayGoWithout(Collection<?> listed) {
-    return Set.copyOf(listed).size() < 2;
-  }
+  
 
   /** Two of three, or one of two, so that either can lose a witness. */
   public static int neededForReceipt(Collection<String> members) {
     return (members.size() + 1) / 2;
   }
 
-  /** Whether a receipt may leave once these keep its position. Those off the list are gone. */
+  /**
+   * Whether a receipt may leave once these keep its position. Those off the list are gone, and a
+   * cluster that lists none has nobody to wait for.
+   */
   public static boolean standBehind(Set<String> keepers, Panel panel, Collection<String> listed) {
-    return !Collections.disjoint(keepers, listed)
+    return (listed.isEmpty() || !Collections.disjoint(keepers, listed))
         && areEnough(keepers, panel.getMembersList(), listed)
         && areEnough(keepers, panel.getFormerList(), listed);
   }
@@ -36,19 +37,21 @@ public final class WitnessRule {
     return count(keepers, left) >= Math.min(neededForReceipt(members), left.size());
   }
 
-  /** Whether one of these stands behind each receipt that is given under the panel. */
-  public static boolean meetEveryReceipt(Set<String> heard, Panel panel) {
-    List<String> members = panel.getMembersList();
-    return count(heard, members) > members.size() - neededForReceipt(members);
+  /**
+   * Whether one of these stands behind each receipt that is given under the panel. A node that has
+   * lost every link may have been resumed from a snapshot, and must hear so many before it goes on.
+   */
+  public static boolean meetEveryReceipt(Set<String> heard, Panel panel, Collection<String> listed) {
+    Set<String> unheard = Sets.difference(Set.copyOf(listed), heard);
+    return unheard.isEmpty() || !standBehind(unheard, panel.toBuilder().clearFormer().build(), listed);
   }
 
   /**
    * Whether a restart has heard of the first receipt that its log lacks, if there is one. That was
-   * given under the last panel that the log names, or during the change from it.
-   */
+   * given under the last panel that the log names, or during the change from it. Any one member may be the last that knows of it, since the others may have gone back too. */
   public static boolean areEnoughForRestart(
       Set<String> heard, Panel panel, Collection<String> listed) {
-    return heard.containsAll(listed) || meetEveryReceipt(heard, panel);
+    return heard.containsAll(listed) || (panel.getMembersCount() > 0 && heard.containsAll(panel.getMembersList()));
   }
 
   /**

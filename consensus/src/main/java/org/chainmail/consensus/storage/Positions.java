@@ -15,10 +15,7 @@ public final class Positions {
     return Position.newBuilder().setTerm(term).setIndex(index).build();
   }
 
-  /** Without the checksum that a lodged position may have. */
-  public static Position bare(Position position) {
-    return of(position.getTerm(), position.getIndex());
-  }
+  
 
   public static boolean reaches(Position position, Position goal) {
     return position.getTerm() == goal.getTerm()

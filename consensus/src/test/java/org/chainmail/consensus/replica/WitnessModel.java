@@ -45,8 +45,8 @@ final class WitnessModel {
     NO_CHECKSUMS,
     LODGES_BEFORE_THE_COMMIT,
     CHANGES_WITHOUT_THE_FORMER_PANEL,
-    LODGES_NO_CHANGE
-  }
+    LODGES_NO_CHANGE,
+ IGNORES_LOST_LINKS }
 
   /**
    * What is put to the test.
@@ -254,7 +254,8 @@ final class WitnessModel {
           shard.with(shard.log.subList(0, shard.log.size() - 1), shard.term, shard.applied);
       reach(new World(crashed.restarted(), words, world.receipted, world.snapshot, world.wentBack));
     }
-    if (isEnough(rules.enoughForReceipt, keepers, shard.applied)) {
+    if (isEnough(rules.enoughForReceipt, keepers, shard.applied)
+ && hasHeardEnoughSinceItsLinksBroke(shard)) {
       int shared = Math.min(shard.log.size(), world.receipted.size());
       if (!shard.log.subList(0, shared).equals(world.receipted.subList(0, shared))) {
         violation = Optional.of("an index was given out twice in " + world);
@@ -264,6 +265,12 @@ final class WitnessModel {
           shard.with(shard.log, shard.term, shard.applied.toBuilder().clearFormer().build());
       reach(new World(settled, words, receipted, world.snapshot, world.wentBack));
     }
+  }
+
+  /** A new process has lost no link, so old disks must be safe without this. */
+  private boolean hasHeardEnoughSinceItsLinksBroke(Shard shard) {
+    return rollback != Rollback.MEMORY || rules.flaws.contains(Flaw.IGNORES_LOST_LINKS)
+        || isEnough(WitnessRule::meetEveryReceipt, shard.linked, shard.applied);
   }
 
   private void snapshotOrGoBack(World world) {

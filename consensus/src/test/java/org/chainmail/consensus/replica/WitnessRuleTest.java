@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class WitnessRuleTest {
   private static final List<String> NONE = List.of();
-  private static final List<String> TWO = List.of("0", "1");
+  private static final List<String> ONE = List.of("0");
+ private static final List<String> TWO = List.of("0", "1");
   private static final List<String> THREE = List.of("0", "1", "2");
   private static final List<String> ONE_REPLACED = List.of("0", "1", "3");
   private static final List<String> FOUR = List.of("0", "1", "2", "3");
@@ -30,9 +31,38 @@ class WitnessRuleTest {
   }
 
   @Test
-  void aRestartNeedHearOnlyTwoOfItsPanel() {
+  void aRestartNeedHearOnlyItsPanel() {
     assertIsSafe(rules(THREE, TWO, RECEIPT, RESTART), Rollback.DISKS);
-    assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.DISKS);
+  }
+
+  @Test
+  void oneOfAPanelOfThreeMayGoBackWithTheDisks() {
+    assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.DISKS_AND_ONE_WITNESS);
+  }
+
+  @Test
+  void modelFailsThenIfARestartLeavesOneOut() {
+    Enough anyTwo = (heard, _, _) -> heard.size() >= 2;
+
+    assertReusesAnIndex(rules(THREE, THREE, RECEIPT, anyTwo), Rollback.DISKS_AND_ONE_WITNESS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISKS", "MEMORY"})
+  void aLoneWitnessExposesEveryRollbackButItsOwn(Rollback rollback) {
+    assertIsSafe(rules(ONE, ONE, RECEIPT, RESTART), rollback);
+  }
+
+  @Test
+  void disksThatKnowOnlyALoneWitnessNeedItToHaveBeenTheirPanel() {
+    assertIsSafe(growingFromOne(ONE), Rollback.DISKS);
+    assertReusesAnIndex(growingFromOne(NONE), Rollback.DISKS);
+  }
+
+  /** A restart that knows of the change is taken to know the new list. */
+  private static Rules growingFromOne(List<String> first) {
+    Enough restart = (heard, panel, listed) -> (listed.equals(THREE) || panel.getMembersList().equals(first)) && RESTART.test(heard, panel, listed);
+    return new Rules(List.of(ONE, THREE), List.of(first, THREE), RECEIPT, restart, Set.of());
   }
 
   @Test
@@ -68,8 +98,8 @@ class WitnessRuleTest {
 
   @Test
   void modelFailsIfAReceiptMayGoWithoutAWitness() {
-    Enough excused = (_, _, listed) -> WitnessRule.mayGoWithout(listed);
-    assertReusesAnIndex(rules(List.of("0"), NONE, excused, RESTART), Rollback.DISKS);
+    Enough excused = (_, _, _) -> true;
+    assertReusesAnIndex(rules(ONE, NONE, excused, RESTART), Rollback.DISKS);
   }
 
   @Test
@@ -86,13 +116,14 @@ class WitnessRuleTest {
   }
 
   @Test
-  void resumedMemoryReusesNoIndexUnlessTheWitnessThatItReachesMissedThePosition() {
-    assertIsSafe(rules(TWO, NONE, BOTH, RESTART), Rollback.MEMORY);
-    assertReusesAnIndex(rules(TWO, NONE, RECEIPT, RESTART), Rollback.MEMORY);
+  void resumedMemoryReusesNoIndexIfItHearsBothOfTwoAfterLosingItsLinks() {
+    assertIsSafe(rules(TWO, NONE, RECEIPT, RESTART), Rollback.MEMORY);
+    assertIsSafe(rules(TWO, TWO, RECEIPT, RESTART), Rollback.MEMORY);
+    assertReusesAnIndex(rules(TWO, TWO, RECEIPT, RESTART, Flaw.IGNORES_LOST_LINKS), Rollback.MEMORY);
   }
 
   @Test
-  void withAPanelOfThreeItNeverDoes() {
+  void withAPanelOfThreeTwoWillDo() {
     assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.MEMORY);
   }
 

@@ -21,7 +21,7 @@ public record Examinations(UserId user, DeviceStore store) {
   private static final int PAGE_ENTRIES = 16;
   private static final int SEARCHED_ENTRIES = 1024;
 
-  /** A part before this one on which the device has yet to hear a witness that owns it. */
+  /** A part before this one on which the device has yet to hear both of its owners. */
   public Optional<ConversationId> incompleteBefore(View successor) {
     return incomplete(successor).stream().findFirst();
   }
@@ -31,11 +31,7 @@ public record Examinations(UserId user, DeviceStore store) {
     return incomplete(successor).stream().filter(old -> !suffices(old, successor)).findFirst();
   }
 
-  /** Whether it acts on the word of one of an earlier part's two owners. */
-  public boolean restsOnOneOwner(View successor) {
-    return incomplete(successor).stream()
-        .anyMatch(old -> WitnessedLosses.of(old, store).isFromOneOwner());
-  }
+  
 
   /** Whether sends may move on from a restored part. */
   public boolean mayLeave(ConversationId old) {
@@ -57,7 +53,7 @@ public record Examinations(UserId user, DeviceStore store) {
       if (!seam.successor().access().isFoundingMember(user) && seam.old().chain().isEmpty()) {
         break;
       }
-      if (!WitnessedLosses.of(seam.old().id(), store).isFromAllOwners()) {
+      if (!WitnessedLosses.of(seam.old().id(), store).complete()) {
         parts.add(seam.old().id());
       }
     }

@@ -24,8 +24,7 @@ import org.chainmail.protocol.Warrant;
  * @param knownThrough the highest index that the device has heard of and lacked
  * @param complete whether it has asked the witness since, and has all that the relay would give
  * @param holdIndex of the newest legal hold that the witness has shown, or 0
- * @param unanswered whether it would be complete, but that no witness answered; or is, though one
- *     of the two owners did not
+ * @param unanswered whether it would be complete, but that one of its owners did not answer
  */
 public record WitnessedLosses(
     List<Warrant.LostRemoval> removals,
@@ -90,14 +89,7 @@ public record WitnessedLosses(
     return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex, false);
   }
 
-  public boolean isFromAllOwners() {
-    return complete && !unanswered;
-  }
-
-  /** The device acts on it, and goes on asking. */
-  public boolean isFromOneOwner() {
-    return complete && unanswered;
-  }
+  
 
   public WitnessedLosses withoutAnswer() {
     return new WitnessedLosses(removals, demotions, knownThrough, complete, holdIndex, true);
@@ -147,7 +139,7 @@ public record WitnessedLosses(
                   in.optional(Control.CatchUp::read),
                   in.optional(UserId::read)));
     }
-    return new WitnessedLosses(
-        removals, List.copyOf(demotions), knownThrough, complete, holdIndex, unanswered);
+    // Release 0.5.0 stored one owner's answer as both complete and unanswered.
+ return new WitnessedLosses(removals, List.copyOf(demotions), knownThrough, complete && !unanswered, holdIndex, unanswered);
   }
 }

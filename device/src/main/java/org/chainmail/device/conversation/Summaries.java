@@ -183,9 +183,7 @@ public record Summaries(
     if (state.isMember() && !state.presumedSeats().isEmpty()) {
       waits.add(Status.Wait.WITNESS);
     }
-    if (state.isMember() && state.examinations().restsOnOneOwner(view)) {
-      waits.add(Status.Wait.SECOND_WITNESS);
-    }
+    
     if (conversation.awaitsWitness()) {
       waits.add(Status.Wait.RECORD);
     }

@@ -111,7 +111,7 @@ final class OldChainExaminer {
   }
 
   private void onWitnessed(ConversationId id, Optional<Kept> shown) {
-    boolean unanswered = shown.isEmpty() && heads.hasWitness();
+    boolean unanswered = shown.map(Kept::isPartial).orElseGet(heads::hasWitness);
     if (unanswered
         && (WitnessedLosses.of(id, store).unanswered() || KnownSuccessor.of(id, store).isOpen())) {
       retryLater(id);
@@ -128,10 +128,7 @@ final class OldChainExaminer {
     if (FormerRulers.onWitnessed(id, kept.sizeAtRestore(), store)) {
       old.review();
     }
-    if (kept.isPartial() && losses.isFromOneOwner()) {
-      retryLater(id);
-      return;
-    }
+    
     retries.remove(id);
     long ticket = old.gap.refresh();
     old.waiters.until(
@@ -141,7 +138,7 @@ final class OldChainExaminer {
             return false;
           }
           // A successor reads the old view from the store.
-          steps.task(() -> complete(id, losses.knownThrough(), unanswered, kept)).inNextStep();
+          steps.task(() -> complete(id, losses.knownThrough(), unanswered)).inNextStep();
           return true;
         });
   }
@@ -157,11 +154,10 @@ final class OldChainExaminer {
     }
   }
 
-  private void complete(ConversationId id, long askedThrough, boolean unanswered, Kept kept) {
+  private void complete(ConversationId id, long askedThrough, boolean unanswered) {
     WitnessedLosses losses = WitnessedLosses.of(id, store);
     if (losses.knownThrough() == askedThrough) {
-      WitnessedLosses known = unanswered ? losses : losses.completed();
-      (unanswered || kept.isPartial() ? known.withoutAnswer() : known).save(id, store);
+      (unanswered ? losses.withoutAnswer() : losses.completed()).save(id, store);
     }
     release(id);
   }

@@ -1,4 +1,6 @@
 package org.chainmail.lab.client;
+import java.util.function.BooleanSupplier;
+import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -88,6 +90,7 @@ class DamagedFilesTest {
   private final Map<Attachment, byte[]> scans = new LinkedHashMap<>();
   private LocalCluster cluster;
   private Conversation ward;
+ private Send lastSend;
 
   @Test
   @Timeout(1200)
@@ -188,14 +191,13 @@ class DamagedFilesTest {
       System.out.printf("No sync of %s was made to fail: %s%n", server, notInstalled);
       return;
     }
-    try {
-      eventually(() -> write() && (!server.isUp() || !tracer.isAlive()));
+    BooleanSupplier hasEnded = () -> !server.isUp() || !tracer.isAlive();
+ try { eventually(() -> (hasEnded.getAsBoolean() || write(hasEnded)) && hasEnded.getAsBoolean());
     } finally {
       tracer.destroy();
     }
     System.out.printf("Syncs of %s failed: %s%n", server, !server.isUp());
-    server.kill();
-    cluster.start(List.of(server));
+    server.kill(); cluster.start(List.of(server)); saved(lastSend);
   }
 
   /** Repeats it, as an operator would while the meta group changes its leader. */
@@ -223,12 +225,16 @@ class DamagedFilesTest {
         .toList();
   }
 
-  private boolean write() {
+  private boolean write() { write(() -> true); saved(lastSend); return true; }
+
+ /** No receipt comes once the witness has stopped. */
+ private boolean write(BooleanSupplier givesUp) {
     byte[] bytes = new byte[60_000];
     new Random(said.size()).nextBytes(bytes);
     Attachment scan = get(Attachment.upload(ward, "scan", "application/dicom", bytes));
     said.add("dose " + said.size());
-    saved(Content.of(said.getLast()).with(scan).sendTo(ward, SendOptions.DEFAULT));
+    lastSend = Content.of(said.getLast()).with(scan).sendTo(ward, SendOptions.DEFAULT);
+ eventually(() -> lastSend.settled().isDone() || givesUp.getAsBoolean());
     scans.put(scan, bytes);
     return true;
   }

@@ -30,8 +30,7 @@ class DoubtfulTailTest {
 
   /** The lead must not move between the send and the crash. */
   @Test
-  @KnownIssue(failsAt = "what the closed shard serves", atTimes = true)
-  void whatWasSavedWhileTheOnlyWitnessWasDownIsKept(@TempDir Path unsynced) throws IOException {
+  void whatWasSentWhileTheOnlyWitnessWasDownIsKeptOnceSaved(@TempDir Path unsynced) throws IOException {
     assertKeepsWhatWasSentWithoutWitnesses(unsynced);
   }
 

@@ -1,4 +1,6 @@
 package org.chainmail.lab.client;
+import org.chainmail.cluster.ClusterException;
+import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -26,7 +28,7 @@ class LostSiteTest {
 
   @Test
   @Hospital.Witnesses(3)
-  void theNodesRestartWithoutOneWitnessAndStillNoticeOldDisks(@TempDir Path snapshots)
+  void oldDisksWaitForTheOnlyWitnessThatStillKnowsBetter(@TempDir Path snapshots)
       throws IOException {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
@@ -35,12 +37,15 @@ class LostSiteTest {
     long first = saved(ward.send("give dose")).index();
     List<Server> nodes = cluster.nodes();
     cluster.nodes().forEach(Server::kill);
-    cluster.witnesses().getFirst().kill();
+    
     for (Server node : nodes) {
       Disks.copy(node.dataDir(), snapshots.resolve(node.name()));
     }
 
     cluster.start(nodes);
+ cluster.awaitSettled();
+ List<Server> witnesses = cluster.witnesses();
+ witnesses.get(0).kill();
 
     assertThat(saved(ward.send("stop dose")).index()).isEqualTo(first + 1);
 
@@ -48,7 +53,14 @@ class LostSiteTest {
       node.kill();
       Disks.copy(snapshots.resolve(node.name()), node.dataDir());
     }
-    cluster.start(cluster.nodes());
+    witnesses.forEach(Server::kill);
+    witnesses.get(1).wipe();
+    cluster.start(witnesses.subList(0, 2));
+    cluster.start(nodes);
+    String last = "the witness at " + witnesses.get(2).address();
+    await().during(Duration.ofSeconds(2)).atMost(Hospital.PATIENCE).ignoreException(ClusterException.class)
+        .until(() -> cluster.status().getWaitsFor(), last::equals);
+    cluster.start(witnesses);
 
     assertThat(cluster.awaitReady().getShards(shard).getMayHaveLostData()).isTrue();
   }

@@ -1,4 +1,8 @@
 package org.chainmail.lab.client;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.wire.transport.Route;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -32,11 +36,9 @@ class ReplacedWitnessTest {
     LocalCluster cluster = hospital.cluster();
     Credentials keys = hospital.enrol("ann");
     HostAndPort gone = HostAndPort.fromParts("127.0.0.1", Ports.free());
-    Device ann =
-        hospital.open(
-            new Credentials(
-                keys.signer(), keys.wrappingKey(), keys.anchor(), keys.relays(), List.of(gone)),
-            new MemoryStore());
+    WayToWitnesses way = new WayToWitnesses();
+    Credentials outdated = new Credentials(keys.signer(), keys.wrappingKey(), keys.anchor(), keys.relays(), List.of(gone));
+    Device ann = hospital.open(Device.with(outdated, new MemoryStore()).route(way));
     Device bob = hospital.device("bob");
     Device cleo = hospital.device("cleo");
     Conversation ward = found(ann, bob, cleo, hospital.device("dan"));
@@ -44,12 +46,13 @@ class ReplacedWitnessTest {
     saved(ward.remove(bob.user()));
     eventually(() -> hearsAWitness(ann, ward));
 
-    cluster.witnesses().forEach(Server::kill);
-    Send removal = ward.remove(cleo.user());
+    way.cut(); Send removal = ward.remove(cleo.user());
     eventually(() -> summary(ann, ward).status().waitingFor().contains(Status.Wait.RECORD));
     assertThat(removal.settled()).isNotDone();
 
-    Server authority = cluster.authorityServer();
+    cluster.witnesses().forEach(Server::kill);
+ way.mend();
+ Server authority = cluster.authorityServer();
     String listing = Files.readString(authority.config());
     restart(authority, listing.replace("{ name = \"w1\"", "#"));
     saved(removal);
@@ -71,10 +74,7 @@ class ReplacedWitnessTest {
     Device bob = hospital.device("bob");
     Conversation ward = found(lost, bob);
     bob.suspend();
-    cluster.witnesses().forEach(Server::kill);
-    cluster.witnesses().forEach(Server::wipe);
-    saved(ward.send("stop dose"));
-    lost.suspend();
+    saved(ward.send("stop dose")); lost.suspend(); cluster.witnesses().forEach(Server::kill); cluster.witnesses().forEach(Server::wipe);
     Hash phone = lost.certificate().id();
     hospital.order(authority -> authority.revoke(lost.user(), phone));
     eventually(() -> cluster.nodes().stream().allMatch(node -> datingsOn(node).length > 0));
@@ -84,6 +84,31 @@ class ReplacedWitnessTest {
 
     eventually(() -> get(bob.audit()).revoked().test(phone));
     eventually(() -> Hospital.messages(bob, ward).stream().anyMatch(it -> !it.disowned()));
+  }
+
+  /** One device's alone, since nothing is saved unless the nodes reach a witness. */
+  private static final class WayToWitnesses implements Route {
+    private final List<Channel> channels = new ArrayList<>();
+    private boolean isCut;
+
+    @Override
+    public synchronized void onAdmitted(Channel channel, ServerRole server) {
+      if (server == ServerRole.WITNESS) {
+        channels.add(channel);
+      }
+      if (isCut) {
+        cut();
+      }
+    }
+
+    synchronized void cut() {
+      isCut = true;
+      channels.forEach(channel -> { var _ = channel.close(); });
+    }
+
+    synchronized void mend() {
+      isCut = false;
+    }
   }
 
   private static String[] datingsOn(Server node) {

@@ -1,4 +1,6 @@
 package org.chainmail.lab.client;
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -25,18 +27,13 @@ class ResumedMemoryTest {
   @TempDir Path folder;
 
   @Test
-  @KnownIssue(failsAt = "a send at an index that may have been used")
-  void withOneWitnessNothingIsSavedUntilTheyHaveHeardWhatCameAfter() throws IOException {
-    Conversation ward = resumedWithoutWitnesses();
-
-    assertIsNotSaved(ward.send("give dose"), ward);
-  }
+  void withOneWitnessNothingIsSavedUntilTheyHaveHeardWhatCameAfter() throws IOException { assertWaitsForTheFirstWitness(resumedWithoutWitnesses()); }
 
   @Test
   @Hospital.Witnesses(2)
-  void nothingIsSavedUntilTheyHaveHeardWhatCameAfterNorOnceTheyHave() throws IOException {
-    LocalCluster cluster = hospital.cluster();
-    Conversation ward = resumedWithoutWitnesses();
+  void nothingIsSavedUntilTheyHaveHeardWhatCameAfterNorOnceTheyHave() throws IOException { assertWaitsForTheFirstWitness(resumedWithoutWitnesses()); }
+
+ private void assertWaitsForTheFirstWitness(Conversation ward) { LocalCluster cluster = hospital.cluster();
     int shard = ward.id().shard();
     Send give = ward.send("give dose");
     eventually(
@@ -51,14 +48,16 @@ class ResumedMemoryTest {
 
   @Test
   @Hospital.Witnesses(2)
-  @KnownIssue(failsAt = "a send at an index that may have been used")
   void norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt() throws IOException {
     Conversation ward = resumedWithoutWitnesses();
     Server unaware = hospital.cluster().witnesses().getLast();
     unaware.wipe();
     unaware.start();
+    String other = "the witness at " + hospital.cluster().witnesses().getFirst().address();
+    await().during(Duration.ofSeconds(2)).atMost(Hospital.PATIENCE)
+        .until(() -> hospital.cluster().status().getShards(ward.id().shard()).getWaitsFor(), other::equals);
 
-    assertIsNotSaved(ward.send("give dose"), ward);
+    assertWaitsForTheFirstWitness(ward);
   }
 
   /** It shows only if the send is committed before the leader misses the witnesses. */

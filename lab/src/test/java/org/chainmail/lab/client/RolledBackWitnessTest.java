@@ -54,7 +54,6 @@ class RolledBackWitnessTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "the index of a second message")
   void norIsOneThatWasGivenOutWhileTheOnlyWitnessWasDown(@TempDir Path snapshots)
       throws IOException {
     sendWithoutWitnessesAndRollBack(snapshots);

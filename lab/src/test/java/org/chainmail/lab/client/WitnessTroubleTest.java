@@ -1,4 +1,5 @@
 package org.chainmail.lab.client;
+import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -29,7 +30,7 @@ class WitnessTroubleTest {
 
   @Test
   @Order(1)
-  void oneWithAFullDiskStopsAndKeepsWhatItHadWhileChatGoesOn() {
+  void oneWithAFullDiskStopsAndKeepsWhatItHad() {
     Server witness = witness();
     Device ann = hospital.device("ann");
     Device bob = hospital.device("bob");
@@ -37,14 +38,10 @@ class WitnessTroubleTest {
     saved(ward.remove(bob.user()));
 
     assertThat(Disks.fill(witness.pid().orElseThrow())).isTrue();
-    eventually(
-        () -> {
-          saved(ward.send("obs"));
-          return !witness.isUp();
-        });
-    saved(ward.send("stop dose"));
-
+    Send stop = ward.send("stop dose");
+    eventually(() -> !witness.isUp());
     hospital.cluster().start(List.of(witness));
+    saved(stop);
     eventually(() -> get(ann.heads().removals(ward.id())).isPresent());
     assertThat(get(ann.heads().removals(ward.id())).orElseThrow()).hasSize(1);
     assertThat(witness.dataDir().resolve("heads.damaged-1")).doesNotExist();

@@ -404,7 +404,7 @@ class TwoOwnersTest extends DisasterWard {
   }
 
   @Test
-  void aDeviceSaysThatOneOwnerIsSilentAndActsOnWhatThatOneSaysLater() {
+  void aRestoredWardWaitsForTheOwnerThatConfirmedARemovalAlone() {
     List<Long> backup = relay.backUp();
     Runnable plugInSecond = second.machine().unplug();
     settle();
@@ -412,18 +412,17 @@ class TwoOwnersTest extends DisasterWard {
     first.machine().kill();
     plugInSecond.run();
     restore(backup);
-    wake(doctor);
-
-    post(doctor, Content.of("we go on"));
+    wake(doctor, nurse); outcomes.clear(); post(doctor, Content.of("not for the nurse"));
     world.runFor(Duration.ofMinutes(1));
     assertThat(summaryOn(doctor, newestOn(doctor)).status().waitingFor())
-        .contains(Status.Wait.SECOND_WITNESS);
+        .contains(Status.Wait.WITNESS);
+ assertThat(outcomes).isEmpty();
     first.start();
     world.runFor(Duration.ofMinutes(1));
 
     Summary later = summaryOn(doctor, newestOn(doctor));
     assertThat(later.status().waitingFor()).isEmpty();
-    assertThat(later.members()).doesNotContainKey(nurse.user());
+    assertThat(later.members()).doesNotContainKey(nurse.user()); assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class); assertThat(wordsOn(nurse)).doesNotContain("not for the nurse");
   }
 
   @ParameterizedTest

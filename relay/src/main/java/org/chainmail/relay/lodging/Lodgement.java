@@ -24,12 +24,7 @@ import org.chainmail.protocol.UserId;
  * witness can withhold it, but cannot close a shard.
  */
 record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positions) {
-  /** A node that knows only level 1 would drop a word with checksums as malformed. */
-  Lodgement at(Level level) {
-    return level.isAtLeast(Level.TWO)
-        ? this
-        : new Lodgement(node, cluster, Maps.transformValues(positions, Positions::bare));
-  }
+  
 
   byte[] signedBy(Signer signer) {
     Encoder all =

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * are late. All its shards share each signed lodgement. For one event loop.
  */
 final class Lodger {
-  private static final Logger LOG = LoggerFactory.getLogger(Lodger.class);
+  
   private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long ASK_ALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -53,7 +53,7 @@ final class Lodger {
    */
   record Request(
       Map<Integer, Position> words,
-      Care care,
+      
       Predicate<String> among,
       Predicate<Set<String>> enough,
       CompletableFuture<Optional<Set<String>>> keepers) {}
@@ -61,11 +61,11 @@ final class Lodger {
   private record Open(Request request, long revision, long sinceNanos) {}
 
   private final Signer signer;
-  private final DirectoryState directory;
+  
   private final EventLoop loop;
   private final Words words;
   private final WitnessLinks links;
-  private final WitnessPatience patience = new WitnessPatience();
+  
   private final List<Open> open = new ArrayList<>();
 
   /** By key and witness. */
@@ -74,8 +74,7 @@ final class Lodger {
   /** By key. */
   private final Map<Integer, Predicate<String>> lastAsked = new HashMap<>();
 
-  /** Once a word has been synced, none may replace it that is not. */
-  private Care leastCare = Care.WRITE;
+  
 
   private long revision;
   private byte @Nullable [] frame;
@@ -86,7 +85,7 @@ final class Lodger {
 
   Lodger(Identity identity, DirectoryMirror mirror, EventLoop loop, Words words) {
     this.signer = identity.signer();
-    this.directory = mirror.directory();
+    
     this.loop = loop;
     this.words = words;
     links = new WitnessLinks(identity, mirror, loop, words, this::settle);
@@ -104,7 +103,7 @@ final class Lodger {
     for (Request request : requests) {
       open.add(new Open(request, revision, waitedNanos));
       request.words.keySet().forEach(key -> lastAsked.put(key, request.among));
-      leastCare = request.care == Care.WRITE ? leastCare : Care.SYNC;
+      
     }
     requests.forEach(request -> quickestFor(request, nowNanos).forEach(this::update));
     settle();
@@ -117,11 +116,7 @@ final class Lodger {
 
   /** The others get each word a little later, in case those that have it lose their disks. */
   void tick(boolean pings) {
-    boolean wasExcused = patience.isExcused();
-    patience.onTick(links.all().stream().anyMatch(WitnessLink::isLate));
-    if (reach().mayGoWithout() && patience.isExcused() && !wasExcused) {
-      LOG.warn("The witness is slow, so for some seconds receipts will not wait for it");
-    }
+    
     boolean everyones =
         links.all().size() <= PanelChoice.SIZE || ++ticks % TICKS_FOR_BYSTANDERS == 0;
     Predicate<WitnessLink> due =
@@ -155,8 +150,7 @@ final class Lodger {
     }
     if (frame == null) {
       Lodgement word = words.lodgementWith(Lists.transform(open, each -> each.request.words));
-      Level level = leastCare == Care.WRITE ? directory.level() : Level.TWO;
-      frame = new LodgementFrame(leastCare, Protos.bytes(word.at(level).signedBy(signer))).encode();
+      frame = new LodgementFrame(Care.SYNC, Protos.bytes(word.signedBy(signer))).encode();
     }
     link.send(revision, frame);
   }
@@ -167,7 +161,7 @@ final class Lodger {
       Set<String> keepers = keepersOf(each);
       boolean kept = request.enough.test(keepers);
       boolean hopeless = !kept && !request.enough.test(Sets.union(keepers, reach().live()));
-      if (kept || (reach().mayGoWithout() && (hopeless || patience.isExcused()))) {
+      if (kept) {
         open.remove(each);
         words.onLodged(request.words);
         request.keepers.complete(Optional.of(keepers));

@@ -29,9 +29,7 @@ final class PanelChoice {
       String address = witness.address().toString();
       zones.put(address, witness.zone().isEmpty() ? address : witness.zone());
     }
-    if (WitnessRule.mayGoWithout(zones.keySet())) {
-      return List.of();
-    }
+    
     List<String> order = new ArrayList<>(zones.keySet());
     Collections.rotate(order, -shard);
     order.sort(

@@ -1,4 +1,6 @@
 package org.chainmail.relay.lodging;
+import java.util.Objects;
+import java.util.HashSet;
 
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.chainmail.consensus.replica.WitnessRule;
  * @param known false until the authority's list has come, since an empty one would mean none
  * @param distanceNanos of those that answer now
  * @param answered those that have told what they hold since the node started
+ * @param unheardBeside by each that answers now, those not heard since a break before its link
  * @param gone those that have not answered for some time
  * @param regrouped whether the others have had time to answer, since it last reached none
  */
@@ -21,8 +24,9 @@ record Reach(
     List<String> listed,
     Map<String, Long> distanceNanos,
     Set<String> answered,
-    Set<String> gone,
-    boolean regrouped) {
+    Map<String, Set<String>> unheardBeside,
+ Set<String> gone,
+ boolean regrouped) {
   /** More than a witness in the same building takes to sync. */
   private static final long ANOTHER_SITE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
@@ -30,19 +34,31 @@ record Reach(
     return distanceNanos.keySet();
   }
 
-  boolean mayGoWithout() {
-    return known && WitnessRule.mayGoWithout(listed);
-  }
-
   boolean canLodge(Panel panel) {
-    return mayGoWithout() || (regrouped && WitnessRule.standBehind(live(), panel, listed));
+    return (regrouped || listed.isEmpty()) && areEnoughForReceipt(live(), panel);
   }
 
-  /** It gives the rest a moment, as one of those that are enough may have lost its disk. */
-  boolean hasHeardEnough(Panel panel) {
+  boolean areEnoughForReceipt(Set<String> keepers, Panel panel) {
     return known
-        && WitnessRule.areEnoughForRestart(
-            answered, regrouped ? panel : Panel.getDefaultInstance(), listed);
+        && WitnessRule.standBehind(keepers, panel, listed)
+        && WitnessRule.meetEveryReceipt(heardBeside(keepers), panel, listed);
+  }
+
+  private Set<String> heardBeside(Set<String> keepers) {
+    Set<String> heard = new HashSet<>(keepers);
+    keepers.stream().map(unheardBeside::get).filter(Objects::nonNull).forEach(unheard -> heard.addAll(listedBut(unheard)));
+    return heard;
+  }
+
+  boolean hasHeardEnough(Panel panel) {
+    return known && WitnessRule.areEnoughForRestart(answered, panel, listed);
+  }
+
+  /** The panel's members that are not among these, or else any others that are not. */
+  List<String> lacking(Set<String> some, Panel panel) {
+    List<String> others = listedBut(some);
+    List<String> members = others.stream().filter(panel.getMembersList()::contains).toList();
+    return members.isEmpty() ? others : members;
   }
 
   boolean isFarFrom(Panel panel) {

@@ -21,6 +21,8 @@ final class WitnessLink implements FrameHandler {
 
     void onKept();
 
+ void onPong(WitnessLink link);
+
     /** It has been heard for the first time, or has ended. */
     void onChange(WitnessLink link);
   }
@@ -47,6 +49,7 @@ final class WitnessLink implements FrameHandler {
   private long sent;
   private long kept;
   private int unansweredTicks;
+ private int ticksSincePing;
   private long usualNanos;
   private long shortestNanos;
 
@@ -73,13 +76,9 @@ final class WitnessLink implements FrameHandler {
   }
 
   boolean isLive() {
-    return heard && unansweredTicks <= STUCK_TICKS;
-  }
+    return heard && silentTicks() <= STUCK_TICKS; }
 
-  /** Whether it has owed an answer for a whole tick. */
-  boolean isLate() {
-    return unansweredTicks > 1;
-  }
+ private int silentTicks() { return Math.max(unansweredTicks, ticksSincePing); }
 
   boolean wasSent(long revision) {
     return sent >= revision;
@@ -114,11 +113,26 @@ final class WitnessLink implements FrameHandler {
     if (connection == null || !heard) {
       return;
     }
-    if (!unanswered.isEmpty() && ++unansweredTicks > MOST_UNANSWERED_TICKS) {
-      end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it acknowledged nothing"));
-    } else if (pings && connection.isWritable()) {
+    unansweredTicks += unanswered.isEmpty() ? 0 : 1;
+    ticksSincePing += ticksSincePing == 0 ? 0 : 1;
+    if (silentTicks() > MOST_UNANSWERED_TICKS) {
+      end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
+    } else if (pings) {
+      ping();
+    }
+  }
+
+  void ping() {
+    if (connection != null && connection.isWritable()) {
+      ticksSincePing = Math.max(1, ticksSincePing);
       var _ = connection.channel().writeAndFlush(new PingWebSocketFrame());
     }
+  }
+
+  @Override
+  public void onPong() {
+    ticksSincePing = 0;
+    listener.onPong(this);
   }
 
   void end(Disconnect why) {

@@ -24,8 +24,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
 
   /**
-   * A node that has lost every link may have been resumed from a snapshot, and the first witness to
-   * answer may be one that missed what came after. So the others get this long to answer too.
+   * A node that has lost every link may have been resumed from a snapshot. It waits for as many witnesses as must know, and this long for the rest, in case one of those has lost its disk.
    */
   private static final int REGROUPING_TICKS = 10;
 
@@ -40,7 +39,8 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Runnable onNews;
   private final Map<String, WitnessLink> links = new HashMap<>();
   private final Set<String> answered = new HashSet<>();
-  private final Map<String, Integer> silentTicks = new HashMap<>();
+  private final Continuity continuity = new Continuity();
+ private final Map<String, Integer> silentTicks = new HashMap<>();
   private int regroupingTicks = REGROUPING_TICKS;
   private int ticksUntilDial;
   private volatile Reach reach;
@@ -74,7 +74,7 @@ final class WitnessLinks implements WitnessLink.Listener {
       }
     }
     boolean pressing =
-        !answered.containsAll(listed) || reach.live().size() < Math.min(2, listed.size() - 1);
+        !answered.containsAll(listed) || reach.live().size() < Math.min(2, listed.size());
     if (pressing || --ticksUntilDial <= 0) {
       ticksUntilDial = TICKS_BETWEEN_LATER_DIALS;
       listed.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
@@ -107,7 +107,7 @@ final class WitnessLinks implements WitnessLink.Listener {
         Map.copyOf(
             Maps.transformValues(
                 Maps.filterValues(links, WitnessLink::isLive), WitnessLink::shortestNanos)),
-        Set.copyOf(answered),
+        Set.copyOf(answered), continuity.unheard(),
         Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()),
         regroupingTicks == 0);
   }
@@ -146,11 +146,21 @@ final class WitnessLinks implements WitnessLink.Listener {
   }
 
   @Override
+  public void onPong(WitnessLink link) {
+    if (!link.hasEnded() && continuity.onAnswer(link.address())) {
+      review();
+    }
+  }
+
+  @Override
   public void onChange(WitnessLink link) {
     if (!link.hasEnded()) {
       answered.add(link.address());
+ continuity.onLinked(link.address(), listed());
+ all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
     } else if (links.remove(link.address(), link) && link.isHeard()) {
-      ticksUntilDial = 0;
+ continuity.onUnlinked(link.address());
+ ticksUntilDial = 0;
     }
     review();
   }

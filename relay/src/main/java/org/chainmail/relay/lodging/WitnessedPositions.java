@@ -1,4 +1,5 @@
 package org.chainmail.relay.lodging;
+import java.util.function.Function;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
@@ -73,14 +74,12 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
                 || panel.getMembersList().contains(witness)
                 || panel.getFormerList().contains(witness)
                 || Collections.disjoint(panel.getMembersList(), reach().listed());
-    Care care = panel.getMembersCount() == 0 ? Care.WRITE : Care.SYNC;
+    
     Timer.Sample asked = Timer.start();
     return ask(
             cluster,
             positions,
-            care,
-            among,
-            keepers -> WitnessRule.standBehind(keepers, panel, reach().listed()))
+            among, keepers -> reach().areEnoughForReceipt(keepers, panel))
         .thenApply(
             keepers -> {
               asked.stop(waits);
@@ -103,7 +102,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     return ask(
             cluster,
             positions,
-            Care.SYNC,
+            
             members::contains,
             keepers -> !Collections.disjoint(keepers, members))
         .thenApply(keepers -> keepers.flatMap(some -> some.stream().findAny()));
@@ -119,14 +118,14 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   private synchronized CompletableFuture<Optional<Set<String>>> ask(
       ByteString cluster,
       Map<Integer, Position> positions,
-      Care care,
+      
       Predicate<String> among,
       Predicate<Set<String>> enough) {
     if (closed) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     words.belongTo(cluster);
-    arrived.add(new Request(positions, care, among, enough, new CompletableFuture<>()));
+    arrived.add(new Request(positions, among, enough, new CompletableFuture<>()));
     if (arrived.size() == 1) {
       loop.execute(() -> lodger.lodge(takeArrived()));
     }
@@ -196,11 +195,24 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   @Override
-  public String awaited() {
+  public String awaited(Panel panel) {
+    return namesOfThoseNot(Reach::answered, panel);
+  }
+
+  @Override
+  public String unreached(Panel panel) {
+    return namesOfThoseNot(Reach::live, panel);
+  }
+
+  private String namesOfThoseNot(Function<Reach, Set<String>> which, Panel panel) {
     Reach reach = reach();
-    return reach.known()
-        ? "the witness at " + String.join(" and ", reach.listedBut(reach.answered()))
-        : "the authority's list of witnesses";
+    if (!reach.known()) {
+      return "the authority's list of witnesses";
+    }
+    List<String> lacking = reach.lacking(which.apply(reach), panel);
+    return lacking.isEmpty()
+        ? "the witnesses"
+        : (lacking.size() == 1 ? "the witness at " : "the witnesses at ") + String.join(" and ", lacking);
   }
 
   @Override

@@ -33,7 +33,7 @@ class PanelChoiceTest {
       textBlock =
           """
           present,     listed,                  gone,    chosen
-          '',          a:1,                     '',      ''
+          '',          a:1,                     '',      a:1
           a:1 a:2 b:1, a:1 a:2 b:1,             '',      a:1 b:1
           a:1 b:1,     a:1 b:1 c:1,             '',      a:1 b:1 c:1
           a:2 b:2 c:2, a:1 a:2 b:1 b:2 c:1 c:2, '',      a:2 b:2 c:2

@@ -16,9 +16,14 @@ class ReachTest {
   @Test
   void aNodeThatHadLostEveryLinkGivesTheRestTimeToAnswer() {
     assertThat(reach(THREE, TWO_NEAR, false).canLodge(PANEL)).isFalse();
-    assertThat(reach(THREE, TWO_NEAR, false).hasHeardEnough(PANEL)).isFalse();
+    
     assertThat(reach(THREE, TWO_NEAR, true).canLodge(PANEL)).isTrue();
-    assertThat(reach(THREE, TWO_NEAR, true).hasHeardEnough(PANEL)).isTrue();
+    }
+
+  @Test
+  void aRestartHearsItsWholePanelHoweverLongThatTakes() {
+    assertThat(reach(THREE, TWO_NEAR, true).hasHeardEnough(PANEL)).isFalse();
+    assertThat(reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L), false).hasHeardEnough(PANEL)).isTrue();
   }
 
   @Test
@@ -35,6 +40,6 @@ class ReachTest {
   }
 
   private static Reach reach(List<String> listed, Map<String, Long> live, boolean regrouped) {
-    return new Reach(true, listed, live, live.keySet(), Set.of(), regrouped);
+    return new Reach(true, listed, live, live.keySet(), Map.of(), Set.of(), regrouped);
   }
 }

@@ -162,7 +162,7 @@ class WitnessedPositionsTest {
         .during(Duration.ofSeconds(6))
         .atMost(PATIENCE)
         .until(() -> node.lodged(CLUSTER, 0, ANY).isEmpty());
-    await().atMost(PATIENCE).until(node::awaited, ("the witness at " + witnesses.get(1))::equals);
+    await().atMost(PATIENCE).until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
 
     startWitness(1, word(self, CLUSTER, FAR));
     await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY), Optional::isPresent);
@@ -180,7 +180,7 @@ class WitnessedPositionsTest {
       await()
           .atMost(PATIENCE)
           .until(() -> hangUps.get() > 0 || node.lodged(CLUSTER, 0, ANY).isPresent());
-      await().atMost(PATIENCE).until(node::awaited, ("the witness at " + witnesses.get(1))::equals);
+      await().atMost(PATIENCE).until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
       assertThat(node.lodged(CLUSTER, 0, ANY)).isEmpty();
     }
 
@@ -194,7 +194,7 @@ class WitnessedPositionsTest {
     mirror = DirectoryMirror.start(self, empty, List.of(freeAddress()), _ -> {});
     parts.register(mirror::close);
     WitnessedPositions node = startNode();
-    await().atMost(PATIENCE).until(() -> node.awaited().contains("authority"));
+    await().atMost(PATIENCE).until(() -> node.awaited(ANY).contains("authority"));
     assertThat(node.lodged(CLUSTER, 0, ANY)).isEmpty();
   }
 
@@ -236,59 +236,40 @@ class WitnessedPositionsTest {
   }
 
   @Test
-  void aLoneWitnessIsWaitedForUntilItHasUsedUpItsPatience(@TempDir Path folder) throws Exception {
+  void aLoneWitnessIsNeverExcusedAndMustSync(@TempDir Path folder) throws Exception {
     list(witnesses.subList(0, 1), folder);
-    try (WitnessedPositions early = new WitnessedPositions(self, mirror)) {
-      assertThat(early.lodge(CLUSTER, Map.of(0, NEAR), ANY).join()).as("while it is down").isTrue();
+    WitnessedPositions node = startNode();
+    assertThat(node.lodge(CLUSTER, Map.of(0, NEAR), ANY).join()).as("while it is down").isFalse();
+    assertThat(node.unreached(ANY)).isEqualTo("the witness at " + witnesses.getFirst());
+
+    startWitness(0);
+    await().atMost(PATIENCE).until(() -> node.canLodge(ANY));
+    assertThat(node.lodge(CLUSTER, Map.of(0, NEAR), ANY).join()).isTrue();
+    assertThat(cares).containsOnly(LodgementFrame.Care.SYNC);
+
+    hung = Set.of(0);
+    assertThat(node.lodge(CLUSTER, Map.of(0, FAR), ANY).join()).as("while it hangs").isFalse();
+  }
+
+  @Test
+  void aNodeThatLostBothOfTwoGivesNoReceiptUntilItHasHeardBoth() throws Exception {
+    WitnessedPositions node = startNode();
+    try (var _ = serve(0, authority.newIdentity(Role.WITNESS, "a"), new LinkedBlockingQueue<>());
+        var _ = serve(1, authority.newIdentity(Role.WITNESS, "b"), new LinkedBlockingQueue<>())) {
+      await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY).isPresent());
     }
-    hung = Set.of(0);
-    BlockingQueue<byte[]> heard = startWitness(0);
-    WitnessedPositions node = startNode();
-    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY), Optional::isPresent);
+    await().atMost(PATIENCE).until(() -> !node.canLodge(ANY));
 
-    long startNanos = System.nanoTime();
-    assertThat(node.lodge(CLUSTER, Map.of(0, FAR), ANY).join()).isTrue();
+    startWitness(0, word(self, CLUSTER, NEAR));
+    await().atMost(PATIENCE).until(() -> !node.heardSoFar(CLUSTER, 0).isEmpty());
+    await().during(Duration.ofSeconds(2)).atMost(PATIENCE).until(() -> !node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(1));
-    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(0, FAR));
+    startWitness(1);
+    await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
   }
 
   @Test
-  void aNodeThatStoodStillItselfDoesNotExcuseItsWitness(@TempDir Path folder) throws Exception {
-    list(witnesses.subList(0, 1), folder);
-    BlockingQueue<byte[]> heard = startWitness(0);
-    WitnessedPositions node = startNode();
-    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY), Optional::isPresent);
-    CompletableFuture<Void> awake = new CompletableFuture<>();
-    node.loop.execute(
-        () -> {
-          var _ = node.lodge(CLUSTER, Map.of(0, NEAR), ANY).thenRun(() -> awake.complete(null));
-          node.loop.execute(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2)));
-        });
-    awake.get();
-    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(0, NEAR));
-    hung = Set.of(0);
-
-    long startNanos = System.nanoTime();
-    node.lodge(CLUSTER, Map.of(0, FAR), ANY).join();
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(1));
-  }
-
-  @Test
-  void aLoneWitnessThatIsLateOnceOrAgainAndAgainIsExcusedForAWhile() {
-    assertThat(isExcusedAfter("L".repeat(9))).isFalse();
-    assertThat(isExcusedAfter("L".repeat(10))).isTrue();
-    assertThat(isExcusedAfter("L".repeat(10) + ".".repeat(49))).isTrue();
-    assertThat(isExcusedAfter("L".repeat(10) + ".".repeat(50))).isFalse();
-    assertThat(isExcusedAfter("LLLLLL..".repeat(2))).isTrue();
-    assertThat(isExcusedAfter("LL........".repeat(100))).isFalse();
-  }
-
-  @Test
-  void aPanelOfThreeNeedsTwoForAReceiptAndTwoForARestart(@TempDir Path folder) throws Exception {
+  void aPanelOfThreeNeedsTwoForAReceiptAndAllForARestart(@TempDir Path folder) throws Exception {
     list(witnesses, folder);
     BlockingQueue<byte[]> first = startWitness(0);
     WitnessedPositions node = startNode();
@@ -297,9 +278,9 @@ class WitnessedPositionsTest {
     assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
 
     BlockingQueue<byte[]> second = startWitness(2);
-    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, allThree()).isPresent());
+    await().atMost(PATIENCE).until(() -> node.canLodge(allThree()));
 
-    assertThat(node.lodged(CLUSTER, 0, ANY)).isEmpty();
+ assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
     assertThat(node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()).isTrue();
     assertThat(List.of(first.remove(), second.remove()))
         .map(this::positionsIn)
@@ -343,21 +324,11 @@ class WitnessedPositionsTest {
   }
 
   @Test
-  void aChecksumIsLodgedOnlyOnceEveryNodeCanReadIt() {
+  void aWordHoldsPositionsWithAndWithoutChecksums() {
     Position summed = FAR.toBuilder().setChecksum(-7).build();
     var word = new Lodgement(self.certificate().subject(), CLUSTER, Map.of(0, summed, 1, NEAR));
 
-    assertThat(positionsIn(word.at(Level.ONE).signedBy(self.signer())))
-        .isEqualTo(Map.of(0, FAR, 1, NEAR));
-    assertThat(positionsIn(word.at(Level.TWO).signedBy(self.signer()))).isEqualTo(word.positions());
-  }
-
-  /** One character for each tick, and L for a late one. */
-  private static boolean isExcusedAfter(String ticks) {
-    WitnessPatience patience = new WitnessPatience();
-    ticks.chars().forEach(tick -> patience.onTick(tick == 'L'));
-    return patience.isExcused();
-  }
+    assertThat(positionsIn(word.signedBy(self.signer()))).isEqualTo(word.positions()); }
 
   private WitnessedPositions startNode() {
     WitnessedPositions node = new WitnessedPositions(self, mirror);

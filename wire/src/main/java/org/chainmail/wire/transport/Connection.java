@@ -362,7 +362,7 @@ public final class Connection {
             channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
           }
         }
-        case PongWebSocketFrame _ -> {}
+        case PongWebSocketFrame _ -> handler.onPong();
         default -> throw new MalformedException("only binary frames are understood");
       }
     }

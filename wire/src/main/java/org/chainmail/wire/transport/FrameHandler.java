@@ -18,6 +18,9 @@ public interface FrameHandler {
   /** The frames of one socket read have all been handled, so this is the time to flush. */
   default void onReadComplete() {}
 
-  /** See {@link Connection#isWritable}. */
+  /** The peer has answered a ping. */
+ default void onPong() {}
+
+ /** See {@link Connection#isWritable}. */
   default void onWritabilityChanged() {}
 }

@@ -31,7 +31,10 @@ public record UnlessRevoked(Hash peer, Predicate<Hash> isRevoked, FrameHandler h
   }
 
   @Override
-  public void onReadComplete() {
+  public void onPong() { handler.onPong(); }
+
+ @Override
+ public void onReadComplete() {
     handler.onReadComplete();
   }
 

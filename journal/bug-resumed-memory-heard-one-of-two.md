@@ -1,0 +1,17 @@
+# Resumed nodes went by the one of two witnesses that knew nothing
+
+**Found by** the model of the witnesses, and kept as a known issue.
+
+**How it showed.** Nodes were resumed from snapshots with their memory. They reached only the witness that had missed the later receipts, and reused an index.
+
+**Cause.** After losing every link, a node gave the other witness one second.
+
+**Fix.** It now hears so many that one of them stands behind every receipt: both of two, or two of three. A replica that restarts beside others in that state waits too.
+
+**A wrong first guess** was to wait once no link is left. A resumed node's link to a witness that it cannot reach looks open for seconds. So a new link inherits from an older one only when that one answers a ping afterwards (`Continuity`).
+
+**Cost.** With two witnesses, of which one is dead, a restart of the other or a break in the network stops messages until both are back. Three have no such wait.
+
+**Left.** With three, the third still gets only a second. That matters if one of the other two has also lost its disk. Waiting would let one dead witness and one break in the network stop every cluster.
+
+**Tests.** `WitnessRuleTest`, `ContinuityTest`, `ResumedMemoryTest.norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt`.

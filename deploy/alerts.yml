@@ -120,11 +120,11 @@ groups:
   - name: chainmail-disks
     rules:
       - alert: ChainmailDiskFilling
-        expr: disk_free_bytes{job="chainmail-node"} / disk_total_bytes < 0.2
+        expr: disk_free_bytes{job=~"chainmail-.*"} / disk_total_bytes < 0.2
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has under 20% free. At its floor of free space it takes no messages."
+          summary: "{{ $labels.instance }} has under 20% free. A full disk stops messages, or at the authority, revocations."
       - alert: ChainmailDiskSlow
         expr: >-
           rate(chainmail_log_sync_seconds_sum[5m]) / rate(chainmail_log_sync_seconds_count[5m]) > 0.02

@@ -1,4 +1,6 @@
 package org.chainmail.authority;
+import org.chainmail.wire.monitor.DiskWatch;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -48,7 +50,8 @@ public final class AuthorityMain {
     Optional<HostList> hosts = HostList.of(settings);
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
 
-    AuthorityServer server;
+    DiskWatch disk = new DiskWatch(() -> 0, () -> {});
+ AuthorityServer server;
     if (hosts.isPresent()) {
       server =
           AuthorityServer.startAmong(
@@ -59,6 +62,8 @@ public final class AuthorityMain {
       server = AuthorityServer.start(Authority.open(data, key, cover), config);
     }
     server.bindTo(registry);
+ disk.start(data);
+ new DiskSpaceMetrics(data.toFile()).bindTo(registry);
     LOG.info("Serving {} at {}", server.anchor(), server.address());
     if (config.browsers().pagePort().isPresent()) {
       Site site = Site.of(server.anchor(), server.site());
@@ -71,7 +76,7 @@ public final class AuthorityMain {
     }
     if (metricsPort.isPresent()) {
       Monitor.start(
-          Transport.address(config.listen(), metricsPort.get()), registry, server::whyNotReady);
+          Transport.address(config.listen(), metricsPort.get()), registry, () -> disk.whyHung().or(server::whyNotReady));
     }
 
     Throwable failure = failures.take();

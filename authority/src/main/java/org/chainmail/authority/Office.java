@@ -92,7 +92,7 @@ final class Office implements Service {
 
   @Override
   public Optional<String> whyNotReady() {
-    return copies.whyBehind();
+    return copies.whyBehind().or(authority.ledger().log::whyCannotAppend);
   }
 
   @Override

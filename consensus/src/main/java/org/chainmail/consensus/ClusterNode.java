@@ -1,4 +1,6 @@
 package org.chainmail.consensus;
+import java.util.Optional;
+import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -65,7 +67,8 @@ final class ClusterNode implements Links.Receiver {
   private final ScheduledExecutorService ticker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cluster-tick").factory());
-  private final MapFile maps;
+  private final DiskWatch disk = new DiskWatch(() -> syncingNanos(System.nanoTime()), () -> {});
+ private final MapFile maps;
   private final Runs runs;
   private final Links links;
   private final NodeServices services;
@@ -115,7 +118,7 @@ final class ClusterNode implements Links.Receiver {
             maps,
             replicas,
             new Backups(options.data(), maps, replicas, listener::floorBytes),
-            first -> dial(first, Groups.nodeNames(first)));
+            disk, first -> dial(first, Groups.nodeNames(first)));
   }
 
   void start() throws IOException {
@@ -131,6 +134,7 @@ final class ClusterNode implements Links.Receiver {
     maps.load();
     measureDisk();
     runs.begin();
+ disk.start(options.data());
     links.execute(() -> listener.onLinkUp(services.self()));
     links.listen(options.bind());
     ClusterMetrics.register(services);
@@ -170,8 +174,7 @@ final class ClusterNode implements Links.Receiver {
     links.close();
     replicas.close();
     runs.close();
-    try {
-      if (backup != null) {
+    try { disk.close(); if (backup != null) {
         backup.close();
       }
       if (lockFile != null) {
@@ -228,7 +231,12 @@ final class ClusterNode implements Links.Receiver {
   }
 
   @Override
-  public void onOwnMessage(String self, MessageLite message) {
+  public boolean isHung() { return whyHung().isPresent(); }
+
+ Optional<String> whyHung() { return disk.whyHung(); }
+
+ @Override
+ public void onOwnMessage(String self, MessageLite message) {
     if (!gossip.isStranger(self)) {
       listener.onOwnMessage(self, message);
     }

@@ -1,4 +1,5 @@
 package org.chainmail.consensus;
+import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -35,18 +36,18 @@ final class OperatorCommands {
   private final MapFile maps;
   private final Replicas replicas;
   private final Backups backups;
+ private final DiskWatch disk;
   private final Consumer<ClusterMap> dialNodesOf;
 
   OperatorCommands(
       NodeServices services,
       MapFile maps,
       Replicas replicas,
-      Backups backups,
-      Consumer<ClusterMap> dialNodesOf) {
+      Backups backups, DiskWatch disk, Consumer<ClusterMap> dialNodesOf) {
     this.services = services;
     this.maps = maps;
     this.replicas = replicas;
-    this.backups = backups;
+    this.backups = backups; this.disk = disk;
     this.dialNodesOf = dialNodesOf;
   }
 
@@ -63,6 +64,10 @@ final class OperatorCommands {
   }
 
   private ClusterReply carryOut(ClusterCommand command, boolean forwarded) {
+    Optional<String> hung = disk.whyHung();
+    if (hung.isPresent()) {
+      throw new RefusedException(hung.get()); // So that the next node is asked.
+    }
     return switch (command.getCommandCase()) {
       case STATUS -> forwarded ? status() : wholeStatus();
       case INIT -> init(MapEdits.found(command.getInit()));

@@ -89,7 +89,8 @@ final class DeviceRounds {
   /** The last notice of each conversation that went to many, over about the last two rounds. */
   private final Map<ByteString, EncodedNotice> newest = new HashMap<>();
 
-  private final Throttle hurry;
+  private final ShortStays stays = new ShortStays();
+ private final Throttle hurry;
   private final Supplier<Ownership> ownership;
   private final OwnerRoutes routes;
   private final Counter reports;
@@ -352,6 +353,20 @@ final class DeviceRounds {
     }
   }
 
+  private void sendDevicesOnIfCutOff() {
+    if (!routes.isCutOff()) {
+      stays.forgetAll();
+      return;
+    }
+    long nowNanos = loop.ticker().nanoTime();
+    byDevice.keySet().stream()
+        .filter(device -> stays.endsNow(device, nowNanos))
+        .limit(DISMISSED_PER_TICK * TICKS_PER_DIAL)
+        .flatMap(device -> byDevice.get(device).stream())
+        .toList()
+        .forEach(session -> session.close(Disconnect.Reason.UNAVAILABLE, "this witness is cut off from the others"));
+  }
+
   private void followOwnership() {
     Ownership now = ownership.get();
     if (!now.equals(routes.ownership())) {
@@ -377,8 +392,7 @@ final class DeviceRounds {
       }
       if (ticks % TICKS_PER_DIAL == 0) {
         followOwnership();
-        routes.tick();
-        stopWaitingForSilentOwners();
+        routes.tick(); stopWaitingForSilentOwners(); sendDevicesOnIfCutOff();
       }
       greetThoseWhoQueue();
       naps.expire(loop.ticker().nanoTime());

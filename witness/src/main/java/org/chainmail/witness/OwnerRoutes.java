@@ -94,6 +94,11 @@ final class OwnerRoutes {
                             && byPosition.get(link.route().way().lead()).isConnected());
   }
 
+  /** Whether it lacks some owners and reaches no majority, so that another may do better. */
+  boolean isCutOff() {
+    return ownership.isPaired() && !reachAll() && 2 * byPosition.stream().filter(InquiryLink::isConnected).count() <= byPosition.size();
+  }
+
   void follow(Ownership next) {
     ownership = next;
     List<Peer> wanted =

@@ -1,4 +1,13 @@
 package org.chainmail.witness;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.group.ChannelGroup;
+import java.util.function.Function;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.Gate;
+import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -63,7 +72,9 @@ public final class Witness implements AutoCloseable {
   private final EventLoopGroup disk = Transport.newGroup("witness-disk", 1);
   private final EventLoopGroup handshakes =
       Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
-  private final LodgementStore lodgements;
+  private final ChannelGroup links = new DefaultChannelGroup(handshakes.next());
+ private final DiskWatch watch = new DiskWatch(() -> 0, this::dropLinks);
+ private final LodgementStore lodgements;
   private final WitnessService service;
   private final WebSocketServer server;
 
@@ -92,11 +103,10 @@ public final class Witness implements AutoCloseable {
     Path heads = config.data().resolve("heads");
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
-        new WitnessService.Threads(sockets.next(), owner.next(), nodes.next(), disk, naps);
+        new WitnessService.Threads(sockets.next(), owner.next(), nodes.next(), watch.timing(disk), naps);
     lodgements =
         new LodgementStore(
-            config.data().resolve("positions"),
-            nodes.next(),
+            config.data().resolve("positions"), watch.timing(nodes.next()),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
     WitnessService.Surroundings around =
@@ -129,10 +139,7 @@ public final class Witness implements AutoCloseable {
     service = opened.service;
     var _ = service.failure().thenAccept(e -> failure.complete(DamagedHeads.note(heads, e)));
     var _ = disk.scheduleWithFixedDelay(lodgements::sync, 1, 1, TimeUnit.SECONDS);
-    try {
-      server =
-          WebSocketServer.start(
-              identity, config.forBrowsers(), config.listen(), handshakes, service);
+    try { watch.start(config.data()); server = WebSocketServer.start(identity, config.forBrowsers(), config.listen(), handshakes, new UnlessHung());
     } catch (IOException e) {
       release();
       throw e;
@@ -140,15 +147,47 @@ public final class Witness implements AutoCloseable {
     service.start();
   }
 
-  private static WitnessService.Dialler diallerOn(
+  /** While the disk hangs it has no links, so that the other owners take over. */
+  private final class UnlessHung implements Gate {
+    @Override
+    public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
+      links.add(connection.channel());
+      Optional<Disconnect> refusal = refusal();
+      if (refusal.isPresent()) {
+        throw refusal.get();
+      }
+      return service.admit(connection, peer);
+    }
+
+    @Override
+    public Optional<EventLoopGroup> loopsFor(Certificate peer) {
+      return service.loopsFor(peer).filter(_ -> watch.whyHung().isEmpty());
+    }
+  }
+
+  private Optional<Disconnect> refusal() {
+    return watch.whyHung().map(why -> new Disconnect(Disconnect.Reason.UNAVAILABLE, why));
+  }
+
+  private void dropLinks() {
+    var _ = links.disconnect();
+  }
+
+  private WitnessService.Dialler diallerOn(
       EventLoop loop, Identity identity, DirectoryState directory) {
     WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
-    return (address, open) ->
-        client.connect(
-            address,
-            identity.signer(),
-            UNMASKED,
-            UnlessRevoked.opening(directory::isRevoked, open));
+    return (address, open) -> {
+      Optional<Disconnect> refusal = refusal();
+      if (refusal.isPresent()) {
+        return CompletableFuture.failedFuture(refusal.get());
+      }
+      Function<Connection, FrameHandler> noting = connection -> {
+        links.add(connection.channel());
+        refusal().ifPresent(connection::close);
+        return open.apply(connection);
+      };
+      return client.connect(address, identity.signer(), UNMASKED, UnlessRevoked.opening(directory::isRevoked, noting));
+    };
   }
 
   public int port() {
@@ -157,7 +196,7 @@ public final class Witness implements AutoCloseable {
 
   /** See {@link WitnessService#whyNotReady}. */
   public Optional<String> whyNotReady() {
-    return service.whyNotReady();
+    return watch.whyHung().or(service::whyNotReady);
   }
 
   /** Completes if the store fails. The witness must then be stopped. */
@@ -187,7 +226,8 @@ public final class Witness implements AutoCloseable {
 
   private void release() {
     List.of(handshakes, sockets, nodes, owner, disk).forEach(Transport::shutDown);
-    lodgements.close();
+    watch.close();
+ lodgements.close();
     service.close();
     database.close();
   }

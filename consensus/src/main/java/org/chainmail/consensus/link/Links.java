@@ -94,7 +94,10 @@ public final class Links implements AutoCloseable {
     /** How long the disk has been busy with a sync, or 0. */
     long syncingNanos(long nowNanos);
 
-    /** May throw or fail with {@link RefusedException}. */
+    /** While it is, this node keeps no link, and so looks frozen. */
+ boolean isHung();
+
+ /** May throw or fail with {@link RefusedException}. */
     CompletableFuture<PeerReply> onRequest(String node, PeerRequest request);
   }
 
@@ -286,7 +289,7 @@ public final class Links implements AutoCloseable {
 
   /**
    * Completes on the network thread. A reply can only come over the connection that carried the
-   * request, so it was made after this call. There is no timeout but the link's.
+   * request, so it was made after this call. It fails at its deadline, or with the link.
    */
   public CompletableFuture<PeerReply> call(String node, PeerRequest request) {
     NodeLink link = up.get(node);
@@ -341,7 +344,7 @@ public final class Links implements AutoCloseable {
   }
 
   boolean admits(NodeLink link) {
-    return !link.node().equals(self) && !isRevoked.test(link.certificate()) && !runs.isReplaced();
+    return !link.node().equals(self) && !isRevoked.test(link.certificate()) && !runs.isReplaced() && !receiver.isHung();
   }
 
   Greeting greeting() {
@@ -493,11 +496,12 @@ public final class Links implements AutoCloseable {
       if (silentTicks.merge(link, 1, Integer::sum) > allowedTicks) {
         drop(link, "it fell silent");
       } else if (!admits(link)) {
-        drop(link, "its certificate was revoked");
+        drop(link, receiver.isHung() ? "this node's disk hangs" : "its certificate was revoked");
       } else if (!sharesLevel(link)) {
         drop(link, "the feature level has risen");
       } else {
         link.onTick(forwardedThisTick);
+ link.failOverdueCalls();
       }
     }
     wanted.forEach(this::dialIfDue);
@@ -548,7 +552,7 @@ public final class Links implements AutoCloseable {
   }
 
   private void dialIfDue(String node, InetSocketAddress address) {
-    if (isUp(node) || dialling.contains(node) || runs.isReplaced()) {
+    if (isUp(node) || dialling.contains(node) || runs.isReplaced() || receiver.isHung()) {
       return;
     }
     int waited = ticksUnlinked.merge(node, 1, Integer::sum);

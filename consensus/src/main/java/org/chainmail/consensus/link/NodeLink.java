@@ -62,7 +62,9 @@ final class NodeLink {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final Logger log = LoggerFactory.getLogger(NodeLink.class);
 
-  private final EventLoop loop;
+  private record Call(CompletableFuture<PeerReply> reply, long deadlineTick) {}
+
+ private final EventLoop loop;
   private final Channel channel;
   private final @Nullable SharedWriter shortcut;
   private final ServerName peer;
@@ -71,7 +73,7 @@ final class NodeLink {
   private final PacketLoss loss = new PacketLoss();
   private final Distance distance = new Distance();
   private final Runnable flush = this::flushAsPosted;
-  private final Map<Long, CompletableFuture<PeerReply>> calls = new HashMap<>();
+  private final Map<Long, Call> calls = new HashMap<>();
   private @Nullable ByteBuf gathered;
   private boolean flushPosted;
 
@@ -84,7 +86,8 @@ final class NodeLink {
   private int queuedWrites;
 
   private long unsentBytes;
-  private long lastCallId;
+  private long ticks;
+ private long lastCallId;
   private boolean closed;
   private boolean carriesCalls;
   private int idleTicks;
@@ -209,13 +212,31 @@ final class NodeLink {
       return CompletableFuture.failedFuture(RefusedException.noLink(node()));
     }
     CompletableFuture<PeerReply> reply = new CompletableFuture<>();
-    calls.put(++lastCallId, reply);
+    calls.put(++lastCallId, new Call(reply, ticks + patienceFor(request).toMillis() / SilenceLimit.TICK_MILLIS));
     send(REQUEST, lastCallId, request);
     return reply;
   }
 
-  void onReply(long callId, PeerReply reply) {
-    CompletableFuture<PeerReply> call;
+  private static Duration patienceFor(PeerRequest request) {
+    return switch (request.getRequestCase()) {
+      case PROBE, PLEDGE -> Duration.ofSeconds(10); // A round waits for all, and is repeated.
+      case INSTALL -> Duration.ofHours(24); // A whole shard is copied, in calls of their own.
+      default -> Duration.ofMinutes(1);
+    };
+  }
+
+  /** Network thread only, once a tick. A peer may be heard although one of its replicas is stuck. */
+  void failOverdueCalls() {
+    List<Call> overdue;
+    synchronized (this) {
+      ticks++;
+      overdue = calls.values().stream().filter(call -> call.deadlineTick < ticks).toList();
+      calls.values().removeIf(call -> call.deadlineTick < ticks);
+    }
+    overdue.forEach(call -> call.reply.completeExceptionally(new RefusedException("node " + node() + " did not answer in time")));
+  }
+
+  void onReply(long callId, PeerReply reply) { Call call;
     synchronized (this) {
       call = calls.remove(callId);
     }
@@ -223,9 +244,7 @@ final class NodeLink {
       return;
     }
     if (reply.hasRefusal()) {
-      call.completeExceptionally(new RefusedException(reply.getRefusal()));
-    } else {
-      call.complete(reply);
+      call.reply.completeExceptionally(new RefusedException(reply.getRefusal())); } else { call.reply.complete(reply);
     }
   }
 
@@ -274,7 +293,7 @@ final class NodeLink {
 
   /** Network thread only. Fails the calls that await a reply. */
   void close() {
-    List<CompletableFuture<PeerReply>> unanswered;
+    List<Call> unanswered;
     synchronized (this) {
       closed = true;
       unanswered = List.copyOf(calls.values());
@@ -282,7 +301,7 @@ final class NodeLink {
     }
     flush();
     hangUp();
-    unanswered.forEach(call -> call.completeExceptionally(RefusedException.noLink(node())));
+    unanswered.forEach(call -> call.reply.completeExceptionally(RefusedException.noLink(node())));
   }
 
   private @Nullable ByteBuf startFrame(byte kind, int bodyBytes) {

@@ -1,4 +1,6 @@
 package org.chainmail.consensus.link;
+import org.chainmail.consensus.peer.Probe;
+import org.chainmail.consensus.peer.PeerRequest;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,6 +102,17 @@ class NodeLinkTest {
 
     hungUp.get(2, MINUTES);
     assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void aCallThatIsNeverAnsweredFailsThoughTheLinkStaysUp() {
+    var reply = link.call(PeerRequest.newBuilder().setProbe(Probe.getDefaultInstance()).build());
+    link.failOverdueCalls();
+    assertThat(reply).isNotDone();
+
+    IntStream.range(0, 100).forEach(_ -> link.failOverdueCalls());
+
+    assertThat(reply).isCompletedExceptionally();
   }
 
   private void freeze(EventLoopGroup loop) {

@@ -32,7 +32,8 @@ public enum FaultKind {
   RESTORE_DEVICE,
   ZONE_LOSS,
   SECOND_RESTART,
-  SITE_LOSS;
+  SITE_LOSS,
+ HUNG_DISK;
 
   /** What a run draws from unless told otherwise. Adding to it would change every seed's run. */
   public static final List<FaultKind> USUAL = List.copyOf(EnumSet.range(KILL, RESTORE_DEVICE));

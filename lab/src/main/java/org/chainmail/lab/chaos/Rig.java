@@ -1,4 +1,6 @@
 package org.chainmail.lab.chaos;
+import java.util.Optional;
+import org.chainmail.lab.chaos.faults.HungDisk;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +62,8 @@ final class Rig implements AutoCloseable {
   private final List<Server> nodes;
   private final Queue<Server> spares;
   private final Set<Server> downOnPurpose = new LinkedHashSet<>();
-  private final Set<Server> frozen = new LinkedHashSet<>();
+  private final List<HungDisk> hungDisks = new ArrayList<>();
+ private final Set<Server> frozen = new LinkedHashSet<>();
   private final List<Observation.CutOff> openCuts = new ArrayList<>();
   private final Ward ward;
 
@@ -248,6 +251,14 @@ final class Rig implements AutoCloseable {
     server.pause();
   }
 
+  void hangDisk(Server server) {
+    Optional<HungDisk> disk = server.pid().stream().boxed().findAny().flatMap(HungDisk::of);
+    note(disk.isPresent() ? "hang the disk of " + server : "no hung disk: strace cannot attach");
+    disk.ifPresent(hungDisks::add);
+  }
+
+  private void releaseDisks() { hungDisks.forEach(HungDisk::close); hungDisks.clear(); }
+
   void thaw(Server server) {
     note("thaw " + server);
     frozen.remove(server);
@@ -312,7 +323,7 @@ final class Rig implements AutoCloseable {
   void heal() throws IOException {
     note("heal");
     healNetwork();
-    List.copyOf(frozen).forEach(this::thaw);
+    releaseDisks(); List.copyOf(frozen).forEach(this::thaw);
     List.copyOf(downOnPurpose).forEach(this::start);
     reviveCrashed();
     for (String host : HOSTS) {
@@ -354,7 +365,7 @@ final class Rig implements AutoCloseable {
     return servers.stream().map(Server::name).toList();
   }
 
-  private void stopServers() {
+  private void stopServers() { releaseDisks();
     cluster.kill();
     cluster.detach();
     network.close();

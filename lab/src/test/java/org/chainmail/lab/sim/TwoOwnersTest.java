@@ -99,6 +99,23 @@ class TwoOwnersTest extends DisasterWard {
   }
 
   @Test
+  void aWitnessThatIsCutOffFromBothOwnersSendsItsDevicesToThem() {
+    List<SimulatedWitness> owners = List.of(first, second);
+    SimulatedWitness third = site.witnesses().stream().filter(it -> !owners.contains(it)).findAny().orElseThrow();
+    world.runFor(Duration.ofMinutes(11));
+    List<Runnable> mends = owners.stream().map(owner -> sister.machine().cutWayTo(owner.machine())).toList();
+    world.runFor(Duration.ofMinutes(1));
+    mends.forEach(Runnable::run);
+
+    for (SimulatedWitness owner : owners) {
+      var _ = third.machine().cutWayTo(owner.machine());
+    }
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(outcomeOf(sister, removalOf(nurse))).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
     world.runFor(Duration.ofMinutes(11));
     site.authority().machine().kill();

@@ -254,7 +254,7 @@ public final class Gateway implements Gate {
       return Optional.of("the node is stopping");
     }
     if (!serving) {
-      return Optional.of("the node reaches no shard's leader");
+      return cluster.whyHung().or(() -> Optional.of("the node reaches no shard's leader"));
     }
     return mirror.directory().activeLevel().whyUnsupported().or(mirror::whyNotReady);
   }
@@ -293,9 +293,8 @@ public final class Gateway implements Gate {
       dismissDevices();
     }
     // An election ends soon, and another node would wait for it too. Being cut off does not.
-    if (following) {
-      serving = true;
-    } else if (serving && isCutOff()) {
+    boolean hung = cluster.whyHung().isPresent();
+ if (following && !hung) { serving = true; } else if (serving && (hung || isCutOff())) {
       serving = false;
       var _ = threads.schedule(this::dismissServedDevices, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);
     }

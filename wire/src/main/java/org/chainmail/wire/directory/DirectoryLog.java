@@ -1,4 +1,9 @@
 package org.chainmail.wire.directory;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.Optional;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -62,12 +67,17 @@ public final class DirectoryLog implements AutoCloseable {
     void accept(byte[] change, Position after) throws IOException;
   }
 
-  private final Path path;
+  private record Unwritten(long offset, int bytes) {}
+
+ private final Path path;
 
   // Not a FileChannel, which one interrupted reader would close for all.
   private final RandomAccessFile file;
   private Position end;
   private Level level = Level.ONE;
+
+ /** What the last append could not write, if it failed. */
+ private volatile @Nullable Unwritten unwritten;
 
   private DirectoryLog(Path path, RandomAccessFile file, Position end) {
     this.path = path;
@@ -149,10 +159,24 @@ public final class DirectoryLog implements AutoCloseable {
       file.write(out.toBytes());
       file.getFD().sync();
     } catch (IOException e) {
-      file.setLength(end.offset);
-      throw new IOException("cannot write " + path + ": " + e.getMessage(), e);
+      unwritten = new Unwritten(end.offset, Math.toIntExact(next.offset - end.offset));
+      file.setLength(end.offset); throw new IOException("cannot write " + path + ": " + e.getMessage(), e); }
+    unwritten = null;
+    end = next; }
+
+  /** After a failed append, tries as much in a scratch file, so that a repair shows by itself. */
+  public Optional<String> whyCannotAppend() {
+    Unwritten failed = unwritten;
+    if (failed == null) {
+      return Optional.empty();
     }
-    end = next;
+    try (FileChannel scratch = FileChannel.open(path.resolveSibling(".write-test"), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+      Channels.newOutputStream(scratch.position(failed.offset)).write(new byte[failed.bytes]);
+      scratch.force(true);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of("its disk takes no more, so nobody can be enrolled or revoked (" + e.getMessage() + ")");
+    }
   }
 
   /** Cuts the file back to a position that it passes through. Gives a copy of it as it was. */

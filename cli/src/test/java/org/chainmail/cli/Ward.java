@@ -80,7 +80,8 @@ final class Ward implements AutoCloseable {
 
   void up(String... options) {
     String[] up = {"up", "--detach", "--no-demo", "--shards=3", "--port=" + firstPort};
-    onCluster(with(up, options)).succeeds();
+    boolean saysHowMany = Stream.of(options).anyMatch(it -> it.startsWith("--witnesses"));
+    onCluster(with(saysHowMany ? up : with(up, "--witnesses=1"), options)).succeeds();
   }
 
   void enroll(String... users) {

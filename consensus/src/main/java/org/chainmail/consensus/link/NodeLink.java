@@ -1,4 +1,5 @@
 package org.chainmail.consensus.link;
+import java.time.Duration;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedOutputStream;

@@ -9,7 +9,7 @@ import org.chainmail.cluster.LocalCluster;
 final class WitnessOutage {
   private WitnessOutage() {}
 
-  /** Starts the last witness only if the shard stops for it. */
+  /** Starts them only if the shard stops for them. */
   static Outcome.Saved save(LocalCluster cluster, Conversation ward, String text) {
     Send send = ward.send(text);
     Hospital.eventually(
@@ -18,7 +18,7 @@ final class WitnessOutage {
           return send.settled().isDone() || (shard.getUnwitnessed() && shard.getLeader().isEmpty());
         });
     if (!send.settled().isDone()) {
-      cluster.witnesses().getLast().start();
+      cluster.start(cluster.witnesses());
     }
     return Hospital.saved(send);
   }

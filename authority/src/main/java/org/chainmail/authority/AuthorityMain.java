@@ -1,7 +1,6 @@
 package org.chainmail.authority;
-import org.chainmail.wire.monitor.DiskWatch;
-import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.KeyCover;
+import org.chainmail.wire.monitor.DiskWatch;
 import org.chainmail.wire.monitor.Monitor;
 import org.chainmail.wire.transport.Transport;
 import org.slf4j.Logger;
@@ -51,7 +51,7 @@ public final class AuthorityMain {
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
 
     DiskWatch disk = new DiskWatch(() -> 0, () -> {});
- AuthorityServer server;
+    AuthorityServer server;
     if (hosts.isPresent()) {
       server =
           AuthorityServer.startAmong(
@@ -62,8 +62,8 @@ public final class AuthorityMain {
       server = AuthorityServer.start(Authority.open(data, key, cover), config);
     }
     server.bindTo(registry);
- disk.start(data);
- new DiskSpaceMetrics(data.toFile()).bindTo(registry);
+    disk.start(data);
+    new DiskSpaceMetrics(data.toFile()).bindTo(registry);
     LOG.info("Serving {} at {}", server.anchor(), server.address());
     if (config.browsers().pagePort().isPresent()) {
       Site site = Site.of(server.anchor(), server.site());
@@ -76,7 +76,9 @@ public final class AuthorityMain {
     }
     if (metricsPort.isPresent()) {
       Monitor.start(
-          Transport.address(config.listen(), metricsPort.get()), registry, () -> disk.whyHung().or(server::whyNotReady));
+          Transport.address(config.listen(), metricsPort.get()),
+          registry,
+          () -> disk.whyHung().or(server::whyNotReady));
     }
 
     Throwable failure = failures.take();

@@ -172,7 +172,9 @@ record ClusterReport(
             .filter(ShardStatus::getUnwitnessed)
             .map(shard -> shard.getWaitsFor().isEmpty() ? "the witnesses" : shard.getWaitsFor())
             .distinct()
-            .map("\nMessages wait for %s. No receipt is given until enough of its shard's witnesses have heard of it. Start them, or mend the network between them and the nodes. If one is lost for good, start an empty one in its place, or take it off the authority's list."::formatted)
+            .map(
+                "\nMessages wait for %s. No receipt is given until enough of its shard's witnesses have heard of it. Start them, or mend the network between them and the nodes. If one is lost for good, start an empty one in its place, or take it off the authority's list."
+                    ::formatted)
             .collect(joining());
     return outside
         + witness
@@ -217,8 +219,11 @@ record ClusterReport(
     if (shard.getAwaitsResumption()) {
       return "MAY LACK SAVED ENTRIES";
     }
-    if (!shard.getWaitsFor().isEmpty()) { return "waits for " + shard.getWaitsFor(); }
- return shard.getMoving() ? "moving"
+    if (!shard.getWaitsFor().isEmpty()) {
+      return "waits for " + shard.getWaitsFor();
+    }
+    return shard.getMoving()
+        ? "moving"
         : health()
             .zoneWithMajority(shard)
             .map(zone -> "would stop with zone " + zone)
@@ -346,7 +351,7 @@ record ClusterReport(
         .put("replicas", replicaNodes(shard))
         .put("unwitnessed", shard.getUnwitnessed())
         .put("waits_for", shard.getWaitsFor().isEmpty() ? null : shard.getWaitsFor())
-.put("disputed", shard.getDisputed())
+        .put("disputed", shard.getDisputed())
         .put("bytes_per_second", shard.getBytesASecond())
         .put("size_mib", shard.getSizeMib())
         .put("crowded", shard.getCrowded())

@@ -37,8 +37,11 @@ final class PlanOptions {
       description = "1, 3 or 5. Default: 3, or 1 if fewer than 3 nodes store.")
   @Nullable Integer replicas;
 
-  @Option(names = "--witnesses", paramLabel = "N", description = "Default: 3. With one, messages wait while it is down.")
- int witnesses = 3;
+  @Option(
+      names = "--witnesses",
+      paramLabel = "N",
+      description = "Default: 3. With one, messages wait while it is down.")
+  int witnesses = 3;
 
   @Option(names = "--authorities", paramLabel = "N", description = ClusterPlan.AUTHORITIES_HELP)
   int authorities = 1;

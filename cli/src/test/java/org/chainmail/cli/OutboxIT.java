@@ -133,7 +133,7 @@ class OutboxIT extends SharedWard {
     try (var _ = new WitnessForNodes(ward)) {
       ward.as("alice", "remove", chat, "carol", "--wait=2").exitsWith(Exit.PENDING);
       ward.as("alice", "outbox", chat, "--wait=2").exitsWith(Exit.PENDING);
-    } 
+    }
 
     ward.as("alice", "outbox", chat).succeeds();
   }

@@ -189,7 +189,8 @@ class PipeIT extends SharedWard {
   }
 
   @Test
-  void aRemovalThatWaitsForTheWitnessHoldsUpNoLaterRequest() throws IOException { chat = ward.create("alice", "Unwitnessed", "lab,clerk");
+  void aRemovalThatWaitsForTheWitnessHoldsUpNoLaterRequest() throws IOException {
+    chat = ward.create("alice", "Unwitnessed", "lab,clerk");
     Typed pipe = ward.as("alice", "pipe");
     ask(pipe, "'text':'hello'");
     try (var _ = new WitnessForNodes(ward)) {
@@ -198,7 +199,8 @@ class PipeIT extends SharedWard {
               request("members", "a", "'remove':['lab']"),
               request("members", "b", "'remove':['clerk']"),
               request("status", "s", "'from':0")));
-      assertThat(answerTo(pipe, "s").path("members").toString()).isEqualTo("[\"alice\"]"); }
+      assertThat(answerTo(pipe, "s").path("members").toString()).isEqualTo("[\"alice\"]");
+    }
   }
 
   @Test

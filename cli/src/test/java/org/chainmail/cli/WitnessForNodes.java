@@ -21,9 +21,12 @@ final class WitnessForNodes implements Closeable {
     witness = cluster.server("w1");
     settings = Files.readString(witness.config());
     witness.stop();
-    MoreFiles.deleteRecursively(witness.dataDir().resolve("directory"), RecursiveDeleteOption.ALLOW_INSECURE);
+    MoreFiles.deleteRecursively(
+        witness.dataDir().resolve("directory"), RecursiveDeleteOption.ALLOW_INSECURE);
     String ownUnusedPort = witness.host() + ":" + (witness.port() + 1);
-    Files.writeString(witness.config(), settings.replace(cluster.authorityServer().address().toString(), ownUnusedPort));
+    Files.writeString(
+        witness.config(),
+        settings.replace(cluster.authorityServer().address().toString(), ownUnusedPort));
     cluster.start(List.of(witness));
   }
 

@@ -50,8 +50,10 @@ public interface Cluster extends AutoCloseable {
   /** Whether this node is much slower than the others, so that its devices are better off there. */
   boolean isSlow();
 
- /** Why this node has dropped its links, while its disk hangs. */
- default Optional<String> whyHung() { return Optional.empty(); }
+  /** Why this node has dropped its links, while its disk hangs. */
+  default Optional<String> whyHung() {
+    return Optional.empty();
+  }
 
   /** The nodes that are slow, or that most of those that store do not hear. */
   default Set<String> ailing() {

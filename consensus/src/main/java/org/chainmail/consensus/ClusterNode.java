@@ -1,6 +1,4 @@
 package org.chainmail.consensus;
-import java.util.Optional;
-import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +11,7 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -39,6 +38,7 @@ import org.chainmail.consensus.replica.Replicas;
 import org.chainmail.consensus.replica.TransferPacer;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.protocol.Level;
+import org.chainmail.wire.monitor.DiskWatch;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a started node, and routes what arrives on its links. */
@@ -68,7 +68,7 @@ final class ClusterNode implements Links.Receiver {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cluster-tick").factory());
   private final DiskWatch disk = new DiskWatch(() -> syncingNanos(System.nanoTime()), () -> {});
- private final MapFile maps;
+  private final MapFile maps;
   private final Runs runs;
   private final Links links;
   private final NodeServices services;
@@ -118,7 +118,8 @@ final class ClusterNode implements Links.Receiver {
             maps,
             replicas,
             new Backups(options.data(), maps, replicas, listener::floorBytes),
-            disk, first -> dial(first, Groups.nodeNames(first)));
+            disk,
+            first -> dial(first, Groups.nodeNames(first)));
   }
 
   void start() throws IOException {
@@ -134,7 +135,7 @@ final class ClusterNode implements Links.Receiver {
     maps.load();
     measureDisk();
     runs.begin();
- disk.start(options.data());
+    disk.start(options.data());
     links.execute(() -> listener.onLinkUp(services.self()));
     links.listen(options.bind());
     ClusterMetrics.register(services);
@@ -174,7 +175,9 @@ final class ClusterNode implements Links.Receiver {
     links.close();
     replicas.close();
     runs.close();
-    try { disk.close(); if (backup != null) {
+    try {
+      disk.close();
+      if (backup != null) {
         backup.close();
       }
       if (lockFile != null) {
@@ -231,12 +234,16 @@ final class ClusterNode implements Links.Receiver {
   }
 
   @Override
-  public boolean isHung() { return whyHung().isPresent(); }
+  public boolean isHung() {
+    return whyHung().isPresent();
+  }
 
- Optional<String> whyHung() { return disk.whyHung(); }
+  Optional<String> whyHung() {
+    return disk.whyHung();
+  }
 
- @Override
- public void onOwnMessage(String self, MessageLite message) {
+  @Override
+  public void onOwnMessage(String self, MessageLite message) {
     if (!gossip.isStranger(self)) {
       listener.onOwnMessage(self, message);
     }

@@ -1,5 +1,4 @@
 package org.chainmail.consensus;
-import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.consensus.placement.MetaMachine;
 import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
+import org.chainmail.wire.monitor.DiskWatch;
 
 /** Carries out an operator's commands, on threads that may block. */
 final class OperatorCommands {
@@ -36,18 +36,21 @@ final class OperatorCommands {
   private final MapFile maps;
   private final Replicas replicas;
   private final Backups backups;
- private final DiskWatch disk;
+  private final DiskWatch disk;
   private final Consumer<ClusterMap> dialNodesOf;
 
   OperatorCommands(
       NodeServices services,
       MapFile maps,
       Replicas replicas,
-      Backups backups, DiskWatch disk, Consumer<ClusterMap> dialNodesOf) {
+      Backups backups,
+      DiskWatch disk,
+      Consumer<ClusterMap> dialNodesOf) {
     this.services = services;
     this.maps = maps;
     this.replicas = replicas;
-    this.backups = backups; this.disk = disk;
+    this.backups = backups;
+    this.disk = disk;
     this.dialNodesOf = dialNodesOf;
   }
 

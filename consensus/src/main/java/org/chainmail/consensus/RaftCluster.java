@@ -207,7 +207,8 @@ public final class RaftCluster implements Cluster {
     ClusterNode started = node;
     return started != null
         && IntStream.range(0, Groups.shardCount(map()))
-            .anyMatch(started.services().reports()::isUnwitnessed); }
+            .anyMatch(started.services().reports()::isUnwitnessed);
+  }
 
   @Override
   public Optional<String> whyHung() {

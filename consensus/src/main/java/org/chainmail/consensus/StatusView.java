@@ -93,7 +93,10 @@ final class StatusView {
       status.setSizeMib(Math.max(status.getSizeMib(), reports.of(node, shard).getCopyMib()));
       status.addReplicas(reports.of(node, shard).getStatus().toBuilder().setNode(node));
       ReplicaReport replica = reports.of(node, shard);
-      String awaited = status.getUnwitnessed() ? replica.getUnreached() : status.getLeader().isEmpty() ? replica.getWaitsFor() : "";
+      String awaited =
+          status.getUnwitnessed()
+              ? replica.getUnreached()
+              : status.getLeader().isEmpty() ? replica.getWaitsFor() : "";
       if (!awaited.isEmpty()) {
         status.setWaitsFor(awaited);
       }

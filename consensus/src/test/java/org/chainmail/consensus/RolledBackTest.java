@@ -1,5 +1,4 @@
 package org.chainmail.consensus;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ReplicaStatus;

@@ -70,7 +70,7 @@ public record Status(
         "the witnesses and the relay to say who was removed before the restore, or who was added before a device was revoked"),
     RECORD(
         "the witness to record a change, which is in force, but which a restore could still undo"),
-    
+
     DECREE("the records policy or rota that has replaced the one here"),
     ROSTER("the history of who was added and removed to be verified"),
     REVOCATION_LIST("a current list of revoked devices"),

@@ -90,7 +90,7 @@ final class DeviceRounds {
   private final Map<ByteString, EncodedNotice> newest = new HashMap<>();
 
   private final ShortStays stays = new ShortStays();
- private final Throttle hurry;
+  private final Throttle hurry;
   private final Supplier<Ownership> ownership;
   private final OwnerRoutes routes;
   private final Counter reports;
@@ -364,7 +364,10 @@ final class DeviceRounds {
         .limit(DISMISSED_PER_TICK * TICKS_PER_DIAL)
         .flatMap(device -> byDevice.get(device).stream())
         .toList()
-        .forEach(session -> session.close(Disconnect.Reason.UNAVAILABLE, "this witness is cut off from the others"));
+        .forEach(
+            session ->
+                session.close(
+                    Disconnect.Reason.UNAVAILABLE, "this witness is cut off from the others"));
   }
 
   private void followOwnership() {
@@ -392,7 +395,9 @@ final class DeviceRounds {
       }
       if (ticks % TICKS_PER_DIAL == 0) {
         followOwnership();
-        routes.tick(); stopWaitingForSilentOwners(); sendDevicesOnIfCutOff();
+        routes.tick();
+        stopWaitingForSilentOwners();
+        sendDevicesOnIfCutOff();
       }
       greetThoseWhoQueue();
       naps.expire(loop.ticker().nanoTime());

@@ -96,7 +96,9 @@ final class OwnerRoutes {
 
   /** Whether it lacks some owners and reaches no majority, so that another may do better. */
   boolean isCutOff() {
-    return ownership.isPaired() && !reachAll() && 2 * byPosition.stream().filter(InquiryLink::isConnected).count() <= byPosition.size();
+    return ownership.isPaired()
+        && !reachAll()
+        && 2 * byPosition.stream().filter(InquiryLink::isConnected).count() <= byPosition.size();
   }
 
   void follow(Ownership next) {

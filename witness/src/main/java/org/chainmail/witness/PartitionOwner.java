@@ -168,7 +168,8 @@ final class PartitionOwner {
               var _ = take(new UserId(errand.getUser()), errand, (_, _) -> {});
             }
             case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
-            case MARK -> standing.onMark(source, errand.getMark());
+            case MARK ->
+                standing.onMark(source, errand.getMark(), directory.decrees().restoreNotices());
             case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
           }
         });
@@ -546,6 +547,8 @@ final class PartitionOwner {
     if (seat != null && ask.getLosses() && mayConfirm) {
       store.addRemovalsTo(dossier, conversation, ask.getRemovalsAbove(), ask.getRemovalsFrom());
       dossier.addAllRulings(store.rulingsOn(conversation)).setSizeAtRestore(sizes.of(conversation));
+      Optional<RestoreNotice> restore = directory.decrees().restoreNotice(conversation.shard());
+      dossier.setLevelSinceRestore(restore.filter(standing::isLevelSince).isPresent());
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
       held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.

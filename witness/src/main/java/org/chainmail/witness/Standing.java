@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.directory.ListedWitness;
@@ -66,6 +67,10 @@ final class Standing {
   private final Map<String, Share> heard = new HashMap<>();
 
   private final Map<String, Share> handedOver = new HashMap<>();
+
+  /** Those that were known here when each witness last fed this one. */
+  private final Map<String, List<RestoreNotice>> restoresAtMark = new HashMap<>();
+
   private final Map<String, FeedMark> marks = new HashMap<>();
   private final Map<String, PartnersBookmarks> partners = new HashMap<>();
   private Ownership ownership = Ownership.UNKNOWN;
@@ -108,6 +113,22 @@ final class Standing {
     return ownership.hasFeeds()
         ? current.covers(conversation)
         : ownership.owns(conversation.shard());
+  }
+
+  /** Whether it holds all that the other owner had confirmed before that restore. */
+  boolean isLevelSince(RestoreNotice restore) {
+    int partition = restore.shard() % Pairing.PARTITIONS;
+    return current.has(partition)
+        && ownership.ownersOf(partition).stream()
+            .filter(owner -> !owner.name().equals(ownership.ownName()))
+            .allMatch(
+                other ->
+                    hasHeard(other, partition)
+                        && restoresAtMark.getOrDefault(other.name(), List.of()).stream()
+                            .anyMatch(
+                                known ->
+                                    known.shard() == restore.shard()
+                                        && known.atMillis() >= restore.atMillis()));
   }
 
   boolean awaitsHandoverOf(ConversationId conversation) {
@@ -203,7 +224,8 @@ final class Standing {
   }
 
   /** It is saved with the next commit, and so never before what it stands for. */
-  void onMark(Source source, FeedMark mark) {
+  void onMark(Source source, FeedMark mark, List<RestoreNotice> restores) {
+    restoresAtMark.put(source.name, restores);
     newlyFed |= !source.fed.equals(Share.decode(mark.getFed()));
     source.fed = Share.decode(mark.getFed());
     marks.put(source.name, mark);

@@ -1,19 +1,12 @@
 package org.chainmail.witness;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.group.ChannelGroup;
-import java.util.function.Function;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.frames.channel.Disconnect;
-import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.Connection;
-import org.chainmail.wire.transport.Gate;
-import org.chainmail.wire.monitor.DiskWatch;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import java.io.IOException;
@@ -25,8 +18,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
@@ -35,6 +31,10 @@ import org.chainmail.storage.DiskFolder;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.monitor.DiskWatch;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Gate;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.UnlessRevoked;
@@ -73,8 +73,8 @@ public final class Witness implements AutoCloseable {
   private final EventLoopGroup handshakes =
       Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
   private final ChannelGroup links = new DefaultChannelGroup(handshakes.next());
- private final DiskWatch watch = new DiskWatch(() -> 0, this::dropLinks);
- private final LodgementStore lodgements;
+  private final DiskWatch watch = new DiskWatch(() -> 0, this::dropLinks);
+  private final LodgementStore lodgements;
   private final WitnessService service;
   private final WebSocketServer server;
 
@@ -103,10 +103,12 @@ public final class Witness implements AutoCloseable {
     Path heads = config.data().resolve("heads");
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
-        new WitnessService.Threads(sockets.next(), owner.next(), nodes.next(), watch.timing(disk), naps);
+        new WitnessService.Threads(
+            sockets.next(), owner.next(), nodes.next(), watch.timing(disk), naps);
     lodgements =
         new LodgementStore(
-            config.data().resolve("positions"), watch.timing(nodes.next()),
+            config.data().resolve("positions"),
+            watch.timing(nodes.next()),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
     WitnessService.Surroundings around =
@@ -139,7 +141,11 @@ public final class Witness implements AutoCloseable {
     service = opened.service;
     var _ = service.failure().thenAccept(e -> failure.complete(DamagedHeads.note(heads, e)));
     var _ = disk.scheduleWithFixedDelay(lodgements::sync, 1, 1, TimeUnit.SECONDS);
-    try { watch.start(config.data()); server = WebSocketServer.start(identity, config.forBrowsers(), config.listen(), handshakes, new UnlessHung());
+    try {
+      watch.start(config.data());
+      server =
+          WebSocketServer.start(
+              identity, config.forBrowsers(), config.listen(), handshakes, new UnlessHung());
     } catch (IOException e) {
       release();
       throw e;
@@ -181,12 +187,17 @@ public final class Witness implements AutoCloseable {
       if (refusal.isPresent()) {
         return CompletableFuture.failedFuture(refusal.get());
       }
-      Function<Connection, FrameHandler> noting = connection -> {
-        links.add(connection.channel());
-        refusal().ifPresent(connection::close);
-        return open.apply(connection);
-      };
-      return client.connect(address, identity.signer(), UNMASKED, UnlessRevoked.opening(directory::isRevoked, noting));
+      Function<Connection, FrameHandler> noting =
+          connection -> {
+            links.add(connection.channel());
+            refusal().ifPresent(connection::close);
+            return open.apply(connection);
+          };
+      return client.connect(
+          address,
+          identity.signer(),
+          UNMASKED,
+          UnlessRevoked.opening(directory::isRevoked, noting));
     };
   }
 
@@ -227,7 +238,7 @@ public final class Witness implements AutoCloseable {
   private void release() {
     List.of(handshakes, sockets, nodes, owner, disk).forEach(Transport::shutDown);
     watch.close();
- lodgements.close();
+    lodgements.close();
     service.close();
     database.close();
   }

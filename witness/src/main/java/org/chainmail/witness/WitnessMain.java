@@ -1,7 +1,7 @@
 package org.chainmail.witness;
-import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -58,7 +58,7 @@ public final class WitnessMain {
     DirectoryMirror mirror =
         DirectoryMirror.start(identity, config.data().resolve("directory"), authority, _ -> {});
     mirror.bindTo(registry);
- new DiskSpaceMetrics(config.data().toFile()).bindTo(registry);
+    new DiskSpaceMetrics(config.data().toFile()).bindTo(registry);
     Witness witness =
         new Witness(config, identity, mirror.directory(), mirror::listedWitnesses, registry);
     Runtime.getRuntime().addShutdownHook(new Thread(witness::takeLeave, "shutdown"));

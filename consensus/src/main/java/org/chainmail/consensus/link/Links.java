@@ -95,9 +95,9 @@ public final class Links implements AutoCloseable {
     long syncingNanos(long nowNanos);
 
     /** While it is, this node keeps no link, and so looks frozen. */
- boolean isHung();
+    boolean isHung();
 
- /** May throw or fail with {@link RefusedException}. */
+    /** May throw or fail with {@link RefusedException}. */
     CompletableFuture<PeerReply> onRequest(String node, PeerRequest request);
   }
 
@@ -344,7 +344,10 @@ public final class Links implements AutoCloseable {
   }
 
   boolean admits(NodeLink link) {
-    return !link.node().equals(self) && !isRevoked.test(link.certificate()) && !runs.isReplaced() && !receiver.isHung();
+    return !link.node().equals(self)
+        && !isRevoked.test(link.certificate())
+        && !runs.isReplaced()
+        && !receiver.isHung();
   }
 
   Greeting greeting() {
@@ -501,7 +504,7 @@ public final class Links implements AutoCloseable {
         drop(link, "the feature level has risen");
       } else {
         link.onTick(forwardedThisTick);
- link.failOverdueCalls();
+        link.failOverdueCalls();
       }
     }
     wanted.forEach(this::dialIfDue);

@@ -1,5 +1,4 @@
 package org.chainmail.consensus.link;
-import java.time.Duration;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedOutputStream;
@@ -11,6 +10,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,7 @@ final class NodeLink {
 
   private record Call(CompletableFuture<PeerReply> reply, long deadlineTick) {}
 
- private final EventLoop loop;
+  private final EventLoop loop;
   private final Channel channel;
   private final @Nullable SharedWriter shortcut;
   private final ServerName peer;
@@ -88,7 +88,7 @@ final class NodeLink {
 
   private long unsentBytes;
   private long ticks;
- private long lastCallId;
+  private long lastCallId;
   private boolean closed;
   private boolean carriesCalls;
   private int idleTicks;
@@ -213,7 +213,9 @@ final class NodeLink {
       return CompletableFuture.failedFuture(RefusedException.noLink(node()));
     }
     CompletableFuture<PeerReply> reply = new CompletableFuture<>();
-    calls.put(++lastCallId, new Call(reply, ticks + patienceFor(request).toMillis() / SilenceLimit.TICK_MILLIS));
+    calls.put(
+        ++lastCallId,
+        new Call(reply, ticks + patienceFor(request).toMillis() / SilenceLimit.TICK_MILLIS));
     send(REQUEST, lastCallId, request);
     return reply;
   }
@@ -226,7 +228,9 @@ final class NodeLink {
     };
   }
 
-  /** Network thread only, once a tick. A peer may be heard although one of its replicas is stuck. */
+  /**
+   * Network thread only, once a tick. A peer may be heard although one of its replicas is stuck.
+   */
   void failOverdueCalls() {
     List<Call> overdue;
     synchronized (this) {
@@ -234,10 +238,14 @@ final class NodeLink {
       overdue = calls.values().stream().filter(call -> call.deadlineTick < ticks).toList();
       calls.values().removeIf(call -> call.deadlineTick < ticks);
     }
-    overdue.forEach(call -> call.reply.completeExceptionally(new RefusedException("node " + node() + " did not answer in time")));
+    overdue.forEach(
+        call ->
+            call.reply.completeExceptionally(
+                new RefusedException("node " + node() + " did not answer in time")));
   }
 
-  void onReply(long callId, PeerReply reply) { Call call;
+  void onReply(long callId, PeerReply reply) {
+    Call call;
     synchronized (this) {
       call = calls.remove(callId);
     }
@@ -245,7 +253,9 @@ final class NodeLink {
       return;
     }
     if (reply.hasRefusal()) {
-      call.reply.completeExceptionally(new RefusedException(reply.getRefusal())); } else { call.reply.complete(reply);
+      call.reply.completeExceptionally(new RefusedException(reply.getRefusal()));
+    } else {
+      call.reply.complete(reply);
     }
   }
 

@@ -463,7 +463,7 @@ final class LocalReplica implements Replica {
                 .setAppliedPosition(leaderTerm != 0 ? gate.shownOf(appliedIndex) : appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
         .setWaitsFor(readmission.awaited())
-.setUnreached(context.witnesses().unreached())
+        .setUnreached(context.witnesses().unreached())
         .setUnwitnessed(context.witnesses().areOutOfReach())
         .setDisputed(readmission.isDisputed())
         .setHoldsOutput(forWitnesses.any())

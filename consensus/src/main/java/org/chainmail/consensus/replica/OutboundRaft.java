@@ -29,7 +29,8 @@ import org.chainmail.consensus.storage.Positions;
 
 /**
  * Carries one replica's Raft requests. JRaft's timeouts are ignored, because the link fails every
- * call when its peer falls silent or is very late, and a call that timed out sooner on a busy peer would only be repeated.
+ * call when its peer falls silent or is very late, and a call that timed out sooner on a busy peer
+ * would only be repeated.
  */
 final class OutboundRaft implements RpcClient {
   /** A replica that lags is sent this, plus twice what its shard logs. */

@@ -1,5 +1,4 @@
 package org.chainmail.consensus.replica;
-import org.chainmail.consensus.placement.NodeReports;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.peer.RivalTail;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.replica.ReturnRule.Answers;
 import org.chainmail.consensus.replica.ReturnRule.Floor;
 import org.chainmail.consensus.storage.LogRecord;
@@ -109,7 +109,9 @@ final class Readmission {
   }
 
   /** Who outside the cluster must answer before this replica takes part, or nothing. */
-  String awaited() { return awaitsWitnesses && !serving ? context.services().outside().awaited(panel) : ""; }
+  String awaited() {
+    return awaitsWitnesses && !serving ? context.services().outside().awaited(panel) : "";
+  }
 
   /** See {@link Lineage#isDisputed}. */
   boolean isDisputed() {
@@ -382,7 +384,8 @@ final class Readmission {
     NodeReports reports = context.services().reports();
     return placement.getVotersList().stream()
         .filter(voter -> replies.getOrDefault(voter, EMPTY_DISK).getServing())
-        .anyMatch(voter -> reports.isUp(voter) && !reports.of(voter, context.group()).getUnwitnessed());
+        .anyMatch(
+            voter -> reports.isUp(voter) && !reports.of(voter, context.group()).getUnwitnessed());
   }
 
   /** A replica of an earlier release may already serve in term 0. */

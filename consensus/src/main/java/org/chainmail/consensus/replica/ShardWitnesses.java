@@ -66,7 +66,9 @@ final class ShardWitnesses {
 
   /** Every node's last commit, by the witnesses heard so far. An old map lacks the later hosts. */
   List<Position> heardSoFar() {
-    return Stream.of(OPEN, CLOSED).flatMap(kind -> outside.heardSoFar(cluster(), kind | shard).values().stream()).toList();
+    return Stream.of(OPEN, CLOSED)
+        .flatMap(kind -> outside.heardSoFar(cluster(), kind | shard).values().stream())
+        .toList();
   }
 
   /** Each node's last commit. Empty until enough have answered, for a log that names that panel. */

@@ -1,6 +1,6 @@
 package org.chainmail.consensus.replica;
-import com.google.common.collect.Sets;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -13,8 +13,6 @@ import org.chainmail.consensus.storage.Positions;
 /** What keeps a shard that went back in time from giving an index out twice. It has no state. */
 public final class WitnessRule {
   private WitnessRule() {}
-
-  
 
   /** Two of three, or one of two, so that either can lose a witness. */
   public static int neededForReceipt(Collection<String> members) {
@@ -41,17 +39,22 @@ public final class WitnessRule {
    * Whether one of these stands behind each receipt that is given under the panel. A node that has
    * lost every link may have been resumed from a snapshot, and must hear so many before it goes on.
    */
-  public static boolean meetEveryReceipt(Set<String> heard, Panel panel, Collection<String> listed) {
+  public static boolean meetEveryReceipt(
+      Set<String> heard, Panel panel, Collection<String> listed) {
     Set<String> unheard = Sets.difference(Set.copyOf(listed), heard);
-    return unheard.isEmpty() || !standBehind(unheard, panel.toBuilder().clearFormer().build(), listed);
+    return unheard.isEmpty()
+        || !standBehind(unheard, panel.toBuilder().clearFormer().build(), listed);
   }
 
   /**
    * Whether a restart has heard of the first receipt that its log lacks, if there is one. That was
-   * given under the last panel that the log names, or during the change from it. Any one member may be the last that knows of it, since the others may have gone back too. */
+   * given under the last panel that the log names, or during the change from it. Any one member may
+   * be the last that knows of it, since the others may have gone back too.
+   */
   public static boolean areEnoughForRestart(
       Set<String> heard, Panel panel, Collection<String> listed) {
-    return heard.containsAll(listed) || (panel.getMembersCount() > 0 && heard.containsAll(panel.getMembersList()));
+    return heard.containsAll(listed)
+        || (panel.getMembersCount() > 0 && heard.containsAll(panel.getMembersList()));
   }
 
   /**

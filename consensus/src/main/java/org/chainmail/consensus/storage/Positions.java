@@ -15,8 +15,6 @@ public final class Positions {
     return Position.newBuilder().setTerm(term).setIndex(index).build();
   }
 
-  
-
   public static boolean reaches(Position position, Position goal) {
     return position.getTerm() == goal.getTerm()
         ? position.getIndex() >= goal.getIndex()

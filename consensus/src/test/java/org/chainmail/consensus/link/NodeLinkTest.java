@@ -1,6 +1,4 @@
 package org.chainmail.consensus.link;
-import org.chainmail.consensus.peer.Probe;
-import org.chainmail.consensus.peer.PeerRequest;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +21,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import org.chainmail.consensus.peer.PeerRequest;
+import org.chainmail.consensus.peer.Probe;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.transport.Tls;

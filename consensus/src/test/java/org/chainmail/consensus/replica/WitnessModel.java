@@ -46,7 +46,8 @@ final class WitnessModel {
     LODGES_BEFORE_THE_COMMIT,
     CHANGES_WITHOUT_THE_FORMER_PANEL,
     LODGES_NO_CHANGE,
- IGNORES_LOST_LINKS }
+    IGNORES_LOST_LINKS
+  }
 
   /**
    * What is put to the test.
@@ -255,7 +256,7 @@ final class WitnessModel {
       reach(new World(crashed.restarted(), words, world.receipted, world.snapshot, world.wentBack));
     }
     if (isEnough(rules.enoughForReceipt, keepers, shard.applied)
- && hasHeardEnoughSinceItsLinksBroke(shard)) {
+        && hasHeardEnoughSinceItsLinksBroke(shard)) {
       int shared = Math.min(shard.log.size(), world.receipted.size());
       if (!shard.log.subList(0, shared).equals(world.receipted.subList(0, shared))) {
         violation = Optional.of("an index was given out twice in " + world);
@@ -269,7 +270,8 @@ final class WitnessModel {
 
   /** A new process has lost no link, so old disks must be safe without this. */
   private boolean hasHeardEnoughSinceItsLinksBroke(Shard shard) {
-    return rollback != Rollback.MEMORY || rules.flaws.contains(Flaw.IGNORES_LOST_LINKS)
+    return rollback != Rollback.MEMORY
+        || rules.flaws.contains(Flaw.IGNORES_LOST_LINKS)
         || isEnough(WitnessRule::meetEveryReceipt, shard.linked, shard.applied);
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WitnessRuleTest {
   private static final List<String> NONE = List.of();
   private static final List<String> ONE = List.of("0");
- private static final List<String> TWO = List.of("0", "1");
+  private static final List<String> TWO = List.of("0", "1");
   private static final List<String> THREE = List.of("0", "1", "2");
   private static final List<String> ONE_REPLACED = List.of("0", "1", "3");
   private static final List<String> FOUR = List.of("0", "1", "2", "3");
@@ -61,7 +61,10 @@ class WitnessRuleTest {
 
   /** A restart that knows of the change is taken to know the new list. */
   private static Rules growingFromOne(List<String> first) {
-    Enough restart = (heard, panel, listed) -> (listed.equals(THREE) || panel.getMembersList().equals(first)) && RESTART.test(heard, panel, listed);
+    Enough restart =
+        (heard, panel, listed) ->
+            (listed.equals(THREE) || panel.getMembersList().equals(first))
+                && RESTART.test(heard, panel, listed);
     return new Rules(List.of(ONE, THREE), List.of(first, THREE), RECEIPT, restart, Set.of());
   }
 
@@ -119,7 +122,8 @@ class WitnessRuleTest {
   void resumedMemoryReusesNoIndexIfItHearsBothOfTwoAfterLosingItsLinks() {
     assertIsSafe(rules(TWO, NONE, RECEIPT, RESTART), Rollback.MEMORY);
     assertIsSafe(rules(TWO, TWO, RECEIPT, RESTART), Rollback.MEMORY);
-    assertReusesAnIndex(rules(TWO, TWO, RECEIPT, RESTART, Flaw.IGNORES_LOST_LINKS), Rollback.MEMORY);
+    assertReusesAnIndex(
+        rules(TWO, TWO, RECEIPT, RESTART, Flaw.IGNORES_LOST_LINKS), Rollback.MEMORY);
   }
 
   @Test

@@ -31,7 +31,11 @@ public record Examinations(UserId user, DeviceStore store) {
     return incomplete(successor).stream().filter(old -> !suffices(old, successor)).findFirst();
   }
 
-  
+  /** Whether it has asked about an earlier part, and lacks an owner's answer. */
+  public boolean restsOnOneOwner(View successor) {
+    return incomplete(successor).stream()
+        .anyMatch(old -> WitnessedLosses.of(old, store).unanswered());
+  }
 
   /** Whether sends may move on from a restored part. */
   public boolean mayLeave(ConversationId old) {

@@ -89,8 +89,6 @@ public record WitnessedLosses(
     return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex, false);
   }
 
-  
-
   public WitnessedLosses withoutAnswer() {
     return new WitnessedLosses(removals, demotions, knownThrough, complete, holdIndex, true);
   }
@@ -140,6 +138,12 @@ public record WitnessedLosses(
                   in.optional(UserId::read)));
     }
     // Release 0.5.0 stored one owner's answer as both complete and unanswered.
- return new WitnessedLosses(removals, List.copyOf(demotions), knownThrough, complete && !unanswered, holdIndex, unanswered);
+    return new WitnessedLosses(
+        removals,
+        List.copyOf(demotions),
+        knownThrough,
+        complete && !unanswered,
+        holdIndex,
+        unanswered);
   }
 }

@@ -77,9 +77,12 @@ public final class ManualSuccessor {
               + " operator has run 'chainmail cluster resume': send in it as before");
     } else if (!status.isStopped() && status.missing().isEmpty()) {
       result.fail("this conversation is in order, so it needs no successor: go on in it");
-    } else if (kept.map(Kept::isPartial).orElse(true) && !view.standing().isForked() && hasWitness) {
+    } else if (kept.map(Kept::mayLackLosses).orElse(true)
+        && !view.standing().isForked()
+        && hasWitness) {
       result.fail(
-          (kept.isEmpty() ? "no witness" : "only one of its two witnesses") + " answered, so this device cannot tell who was removed in the entries that the"
+          (kept.isEmpty() ? "no witness" : "only one of its two witnesses")
+              + " answered, so this device cannot tell who was removed in the entries that the"
               + " relay lacks: try again, or start a new conversation with the members you choose");
     } else if (removed.contains(self)) {
       result.fail(

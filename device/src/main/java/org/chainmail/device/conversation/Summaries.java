@@ -183,7 +183,7 @@ public record Summaries(
     if (state.isMember() && !state.presumedSeats().isEmpty()) {
       waits.add(Status.Wait.WITNESS);
     }
-    
+
     if (conversation.awaitsWitness()) {
       waits.add(Status.Wait.RECORD);
     }

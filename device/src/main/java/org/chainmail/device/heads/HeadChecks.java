@@ -209,11 +209,17 @@ public final class HeadChecks {
         ask(next);
       } else {
         List<Ruling> rulings = examiner.rulingsIn(conversation, answer.getDossiersList());
+        boolean level = answer.getDossiersList().stream().anyMatch(Dossier::getLevelSinceRestore);
         long size =
             answer.getDossiersList().stream().mapToLong(Dossier::getSizeAtRestore).max().orElse(0);
         then.accept(
             Optional.of(
-                new Kept(List.copyOf(found.values()), rulings, partial, partial ? 0 : size)));
+                new Kept(
+                    List.copyOf(found.values()),
+                    rulings,
+                    partial,
+                    partial && !level,
+                    partial ? 0 : size)));
       }
     }
   }

@@ -10,12 +10,17 @@ import org.chainmail.protocol.Kind;
  *
  * @param isPartial whether one of its two owners was silent. That one may have confirmed more while
  *     it was cut off from the other.
+ * @param mayLackLosses whether that one has also been silent towards the other since the restore
  * @param sizeAtRestore how many entries they knew of when a restore closed it, or 0 if they cannot
  *     say
  */
 public record Kept(
-    List<RosterChange> removals, List<Ruling> rulings, boolean isPartial, long sizeAtRestore) {
-  public static final Kept NOTHING = new Kept(List.of(), List.of(), false, 0);
+    List<RosterChange> removals,
+    List<Ruling> rulings,
+    boolean isPartial,
+    boolean mayLackLosses,
+    long sizeAtRestore) {
+  public static final Kept NOTHING = new Kept(List.of(), List.of(), false, false, 0);
 
   /** Without those that are {@linkplain #byHand by hand}. */
   public List<Ruling> of(Kind kind) {

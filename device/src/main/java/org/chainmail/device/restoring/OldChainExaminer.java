@@ -111,7 +111,7 @@ final class OldChainExaminer {
   }
 
   private void onWitnessed(ConversationId id, Optional<Kept> shown) {
-    boolean unanswered = shown.map(Kept::isPartial).orElseGet(heads::hasWitness);
+    boolean unanswered = shown.map(Kept::mayLackLosses).orElseGet(heads::hasWitness);
     if (unanswered
         && (WitnessedLosses.of(id, store).unanswered() || KnownSuccessor.of(id, store).isOpen())) {
       retryLater(id);
@@ -128,7 +128,7 @@ final class OldChainExaminer {
     if (FormerRulers.onWitnessed(id, kept.sizeAtRestore(), store)) {
       old.review();
     }
-    
+
     retries.remove(id);
     long ticket = old.gap.refresh();
     old.waiters.until(

@@ -274,7 +274,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     }
     impasses.end(id);
     Optional<Kept> kept = heads.hasWitness() ? answer : Optional.of(Kept.NOTHING);
-    if (kept.filter(it -> !it.isPartial() && Impasses.mayReplace(old.state, it)).isPresent()) {
+    if (kept.filter(it -> !it.mayLackLosses() && Impasses.mayReplace(old.state, it)).isPresent()) {
       known.founding().ifPresent(own -> conversations.get(own).outbox().abandonFounding());
       tryToFound(old, !byHand(old, kept.get()).isEmpty(), Control.Predecessor.Terms.REPLACING);
     } else if (old.isTurnedAway() && !old.outbox().diversion().endThoseThatStay()) {
@@ -306,7 +306,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     List<Ruling> byHand = byHand(conversations.get(id), answer.orElse(Kept.NOTHING));
     if (!earlier.isEmpty()) {
       steps.task(() -> revive(conversations.get(id), earlier)).in(0);
-    } else if (answer.filter(kept -> !kept.isPartial()).isPresent() || !heads.hasWitness()) {
+    } else if (answer.filter(kept -> !kept.mayLackLosses()).isPresent() || !heads.hasWitness()) {
       byHand.forEach(founding -> handBack(founding, conversations.get(id)));
       steps
           .task(

@@ -33,7 +33,7 @@ public enum FaultKind {
   ZONE_LOSS,
   SECOND_RESTART,
   SITE_LOSS,
- HUNG_DISK;
+  HUNG_DISK;
 
   /** What a run draws from unless told otherwise. Adding to it would change every seed's run. */
   public static final List<FaultKind> USUAL = List.copyOf(EnumSet.range(KILL, RESTORE_DEVICE));

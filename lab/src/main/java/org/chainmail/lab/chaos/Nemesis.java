@@ -42,7 +42,7 @@ final class Nemesis {
       case KILL_ALL -> killAll();
       case FREEZE -> rig.freeze(anyLeader());
       case HUNG_DISK -> hangDisk(random.nextBoolean() ? anyLeader() : any(rig.servers()));
- case ISOLATE_LEADER -> rig.isolate(anyLeader());
+      case ISOLATE_LEADER -> rig.isolate(anyLeader());
       case UNPLUG -> rig.unplug(anyLeader());
       case ONE_WAY_CUT -> cutOneWay(anyLeader());
       case CUT_ONE_LINK -> cutOneLink(anyLeader());
@@ -217,9 +217,12 @@ final class Nemesis {
     String inflict(Path disk) throws IOException;
   }
 
-  private void hangDisk(Server server) throws InterruptedException { rig.hangDisk(server); Thread.sleep(LONG_SILENCE); }
+  private void hangDisk(Server server) throws InterruptedException {
+    rig.hangDisk(server);
+    Thread.sleep(LONG_SILENCE);
+  }
 
- private void fillDisk(Server node) throws InterruptedException {
+  private void fillDisk(Server node) throws InterruptedException {
     rig.expectExit(node);
     boolean filled = node.pid().isPresent() && Disks.fill(node.pid().getAsLong());
     rig.note(filled ? "fill the disk of " + node : "no full disk: prlimit is not available");

@@ -1,6 +1,4 @@
 package org.chainmail.lab.chaos;
-import java.util.Optional;
-import org.chainmail.lab.chaos.faults.HungDisk;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,6 +25,7 @@ import org.chainmail.lab.chaos.devices.Recording;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.chaos.faults.ClockSkew;
 import org.chainmail.lab.chaos.faults.Disks;
+import org.chainmail.lab.chaos.faults.HungDisk;
 import org.chainmail.lab.chaos.faults.ProxyNetwork;
 import org.chainmail.lab.checker.Judgement;
 import org.chainmail.lab.checker.Observation;
@@ -63,7 +63,7 @@ final class Rig implements AutoCloseable {
   private final Queue<Server> spares;
   private final Set<Server> downOnPurpose = new LinkedHashSet<>();
   private final List<HungDisk> hungDisks = new ArrayList<>();
- private final Set<Server> frozen = new LinkedHashSet<>();
+  private final Set<Server> frozen = new LinkedHashSet<>();
   private final List<Observation.CutOff> openCuts = new ArrayList<>();
   private final Ward ward;
 
@@ -257,7 +257,10 @@ final class Rig implements AutoCloseable {
     disk.ifPresent(hungDisks::add);
   }
 
-  private void releaseDisks() { hungDisks.forEach(HungDisk::close); hungDisks.clear(); }
+  private void releaseDisks() {
+    hungDisks.forEach(HungDisk::close);
+    hungDisks.clear();
+  }
 
   void thaw(Server server) {
     note("thaw " + server);
@@ -323,7 +326,8 @@ final class Rig implements AutoCloseable {
   void heal() throws IOException {
     note("heal");
     healNetwork();
-    releaseDisks(); List.copyOf(frozen).forEach(this::thaw);
+    releaseDisks();
+    List.copyOf(frozen).forEach(this::thaw);
     List.copyOf(downOnPurpose).forEach(this::start);
     reviveCrashed();
     for (String host : HOSTS) {
@@ -365,7 +369,8 @@ final class Rig implements AutoCloseable {
     return servers.stream().map(Server::name).toList();
   }
 
-  private void stopServers() { releaseDisks();
+  private void stopServers() {
+    releaseDisks();
     cluster.kill();
     cluster.detach();
     network.close();

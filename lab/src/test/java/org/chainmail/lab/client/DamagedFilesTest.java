@@ -1,6 +1,4 @@
 package org.chainmail.lab.client;
-import java.util.function.BooleanSupplier;
-import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,9 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
@@ -90,7 +90,7 @@ class DamagedFilesTest {
   private final Map<Attachment, byte[]> scans = new LinkedHashMap<>();
   private LocalCluster cluster;
   private Conversation ward;
- private Send lastSend;
+  private Send lastSend;
 
   @Test
   @Timeout(1200)
@@ -192,12 +192,15 @@ class DamagedFilesTest {
       return;
     }
     BooleanSupplier hasEnded = () -> !server.isUp() || !tracer.isAlive();
- try { eventually(() -> (hasEnded.getAsBoolean() || write(hasEnded)) && hasEnded.getAsBoolean());
+    try {
+      eventually(() -> (hasEnded.getAsBoolean() || write(hasEnded)) && hasEnded.getAsBoolean());
     } finally {
       tracer.destroy();
     }
     System.out.printf("Syncs of %s failed: %s%n", server, !server.isUp());
-    server.kill(); cluster.start(List.of(server)); saved(lastSend);
+    server.kill();
+    cluster.start(List.of(server));
+    saved(lastSend);
   }
 
   /** Repeats it, as an operator would while the meta group changes its leader. */
@@ -225,16 +228,20 @@ class DamagedFilesTest {
         .toList();
   }
 
-  private boolean write() { write(() -> true); saved(lastSend); return true; }
+  private boolean write() {
+    write(() -> true);
+    saved(lastSend);
+    return true;
+  }
 
- /** No receipt comes once the witness has stopped. */
- private boolean write(BooleanSupplier givesUp) {
+  /** No receipt comes once the witness has stopped. */
+  private boolean write(BooleanSupplier givesUp) {
     byte[] bytes = new byte[60_000];
     new Random(said.size()).nextBytes(bytes);
     Attachment scan = get(Attachment.upload(ward, "scan", "application/dicom", bytes));
     said.add("dose " + said.size());
     lastSend = Content.of(said.getLast()).with(scan).sendTo(ward, SendOptions.DEFAULT);
- eventually(() -> lastSend.settled().isDone() || givesUp.getAsBoolean());
+    eventually(() -> lastSend.settled().isDone() || givesUp.getAsBoolean());
     scans.put(scan, bytes);
     return true;
   }

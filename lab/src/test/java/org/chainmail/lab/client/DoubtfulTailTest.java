@@ -30,7 +30,8 @@ class DoubtfulTailTest {
 
   /** The lead must not move between the send and the crash. */
   @Test
-  void whatWasSentWhileTheOnlyWitnessWasDownIsKeptOnceSaved(@TempDir Path unsynced) throws IOException {
+  void whatWasSentWhileTheOnlyWitnessWasDownIsKeptOnceSaved(@TempDir Path unsynced)
+      throws IOException {
     assertKeepsWhatWasSentWithoutWitnesses(unsynced);
   }
 

@@ -1,21 +1,20 @@
 package org.chainmail.lab.client;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.chainmail.lab.chaos.faults.Disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
+import static org.chainmail.lab.client.Hospital.get;
 import static org.chainmail.lab.client.Hospital.saved;
-import static org.chainmail.lab.client.Hospital.summary;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.nio.file.Path;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
-import org.chainmail.client.Status;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.lab.chaos.faults.HungDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,8 +53,12 @@ class HungDiskTest {
     Server sick = hospital.cluster().witnesses().get(ward.id().shard() % 2);
 
     try (var _ = hangDiskOf(sick)) {
-      saved(ward.send("stop dose"));
-      eventually(() -> summary(ann, ward).status().state() == Status.State.CONFIRMED);
+      long index = saved(ward.send("stop dose")).index();
+      eventually(
+          () ->
+              get(ann.heads().check(ward.id()))
+                  .filter(it -> it.throughIndex() >= index)
+                  .isPresent());
       eventually(() -> sick.whyNotReady().orElse("").contains("its disk"));
     }
 
@@ -68,7 +71,7 @@ class HungDiskTest {
     Server authority = hospital.cluster().authorityServer();
     assertThat(Disks.fill(authority.pid().orElseThrow())).isTrue();
 
-    assertThatThrownBy(() -> hospital.enrol("ann")).hasMessageContaining("cannot write");
+    assertThatThrownBy(() -> hospital.enrol("ann")).hasMessageContaining("the authority failed");
 
     assertThat(authority.whyNotReady().orElse("")).contains("its disk takes no more");
   }

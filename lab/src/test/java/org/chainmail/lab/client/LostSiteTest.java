@@ -1,8 +1,7 @@
 package org.chainmail.lab.client;
-import org.chainmail.cluster.ClusterException;
-import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.saved;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Send;
+import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -37,15 +37,15 @@ class LostSiteTest {
     long first = saved(ward.send("give dose")).index();
     List<Server> nodes = cluster.nodes();
     cluster.nodes().forEach(Server::kill);
-    
+
     for (Server node : nodes) {
       Disks.copy(node.dataDir(), snapshots.resolve(node.name()));
     }
 
     cluster.start(nodes);
- cluster.awaitSettled();
- List<Server> witnesses = cluster.witnesses();
- witnesses.get(0).kill();
+    cluster.awaitSettled();
+    List<Server> witnesses = cluster.witnesses();
+    witnesses.get(0).kill();
 
     assertThat(saved(ward.send("stop dose")).index()).isEqualTo(first + 1);
 
@@ -58,7 +58,10 @@ class LostSiteTest {
     cluster.start(witnesses.subList(0, 2));
     cluster.start(nodes);
     String last = "the witness at " + witnesses.get(2).address();
-    await().during(Duration.ofSeconds(2)).atMost(Hospital.PATIENCE).ignoreException(ClusterException.class)
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Hospital.PATIENCE)
+        .ignoreException(ClusterException.class)
         .until(() -> cluster.status().getWaitsFor(), last::equals);
     cluster.start(witnesses);
 

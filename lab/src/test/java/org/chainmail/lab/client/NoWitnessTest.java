@@ -38,7 +38,7 @@ class NoWitnessTest {
     assertThat(stop.settled()).isNotDone();
 
     cluster.witnesses().getFirst().start();
- cluster.witnesses().getLast().resume();
+    cluster.witnesses().getLast().resume();
     assertThat(saved(stop).index()).isEqualTo(first + 1);
   }
 }

@@ -1,8 +1,4 @@
 package org.chainmail.lab.client;
-import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.wire.transport.Route;
-import io.netty.channel.Channel;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -12,8 +8,10 @@ import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.summary;
 
 import com.google.common.net.HostAndPort;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
@@ -23,8 +21,10 @@ import org.chainmail.client.Status;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -37,7 +37,9 @@ class ReplacedWitnessTest {
     Credentials keys = hospital.enrol("ann");
     HostAndPort gone = HostAndPort.fromParts("127.0.0.1", Ports.free());
     WayToWitnesses way = new WayToWitnesses();
-    Credentials outdated = new Credentials(keys.signer(), keys.wrappingKey(), keys.anchor(), keys.relays(), List.of(gone));
+    Credentials outdated =
+        new Credentials(
+            keys.signer(), keys.wrappingKey(), keys.anchor(), keys.relays(), List.of(gone));
     Device ann = hospital.open(Device.with(outdated, new MemoryStore()).route(way));
     Device bob = hospital.device("bob");
     Device cleo = hospital.device("cleo");
@@ -46,13 +48,14 @@ class ReplacedWitnessTest {
     saved(ward.remove(bob.user()));
     eventually(() -> hearsAWitness(ann, ward));
 
-    way.cut(); Send removal = ward.remove(cleo.user());
+    way.cut();
+    Send removal = ward.remove(cleo.user());
     eventually(() -> summary(ann, ward).status().waitingFor().contains(Status.Wait.RECORD));
     assertThat(removal.settled()).isNotDone();
 
     cluster.witnesses().forEach(Server::kill);
- way.mend();
- Server authority = cluster.authorityServer();
+    way.mend();
+    Server authority = cluster.authorityServer();
     String listing = Files.readString(authority.config());
     restart(authority, listing.replace("{ name = \"w1\"", "#"));
     saved(removal);
@@ -74,7 +77,10 @@ class ReplacedWitnessTest {
     Device bob = hospital.device("bob");
     Conversation ward = found(lost, bob);
     bob.suspend();
-    saved(ward.send("stop dose")); lost.suspend(); cluster.witnesses().forEach(Server::kill); cluster.witnesses().forEach(Server::wipe);
+    saved(ward.send("stop dose"));
+    lost.suspend();
+    cluster.witnesses().forEach(Server::kill);
+    cluster.witnesses().forEach(Server::wipe);
     Hash phone = lost.certificate().id();
     hospital.order(authority -> authority.revoke(lost.user(), phone));
     eventually(() -> cluster.nodes().stream().allMatch(node -> datingsOn(node).length > 0));
@@ -103,7 +109,10 @@ class ReplacedWitnessTest {
 
     synchronized void cut() {
       isCut = true;
-      channels.forEach(channel -> { var _ = channel.close(); });
+      channels.forEach(
+          channel -> {
+            var _ = channel.close();
+          });
     }
 
     synchronized void mend() {

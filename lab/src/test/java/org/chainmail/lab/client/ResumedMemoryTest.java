@@ -1,8 +1,7 @@
 package org.chainmail.lab.client;
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.get;
@@ -10,6 +9,7 @@ import static org.chainmail.lab.client.Hospital.saved;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
@@ -27,13 +27,18 @@ class ResumedMemoryTest {
   @TempDir Path folder;
 
   @Test
-  void withOneWitnessNothingIsSavedUntilTheyHaveHeardWhatCameAfter() throws IOException { assertWaitsForTheFirstWitness(resumedWithoutWitnesses()); }
+  void withOneWitnessNothingIsSavedUntilTheyHaveHeardWhatCameAfter() throws IOException {
+    assertWaitsForTheFirstWitness(resumedWithoutWitnesses());
+  }
 
   @Test
   @Hospital.Witnesses(2)
-  void nothingIsSavedUntilTheyHaveHeardWhatCameAfterNorOnceTheyHave() throws IOException { assertWaitsForTheFirstWitness(resumedWithoutWitnesses()); }
+  void nothingIsSavedUntilTheyHaveHeardWhatCameAfterNorOnceTheyHave() throws IOException {
+    assertWaitsForTheFirstWitness(resumedWithoutWitnesses());
+  }
 
- private void assertWaitsForTheFirstWitness(Conversation ward) { LocalCluster cluster = hospital.cluster();
+  private void assertWaitsForTheFirstWitness(Conversation ward) {
+    LocalCluster cluster = hospital.cluster();
     int shard = ward.id().shard();
     Send give = ward.send("give dose");
     eventually(
@@ -54,8 +59,12 @@ class ResumedMemoryTest {
     unaware.wipe();
     unaware.start();
     String other = "the witness at " + hospital.cluster().witnesses().getFirst().address();
-    await().during(Duration.ofSeconds(2)).atMost(Hospital.PATIENCE)
-        .until(() -> hospital.cluster().status().getShards(ward.id().shard()).getWaitsFor(), other::equals);
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Hospital.PATIENCE)
+        .until(
+            () -> hospital.cluster().status().getShards(ward.id().shard()).getWaitsFor(),
+            other::equals);
 
     assertWaitsForTheFirstWitness(ward);
   }

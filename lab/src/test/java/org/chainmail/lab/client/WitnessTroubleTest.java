@@ -1,5 +1,4 @@
 package org.chainmail.lab.client;
-import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
+import org.chainmail.client.Send;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.faults.Disks;

@@ -101,9 +101,11 @@ class TwoOwnersTest extends DisasterWard {
   @Test
   void aWitnessThatIsCutOffFromBothOwnersSendsItsDevicesToThem() {
     List<SimulatedWitness> owners = List.of(first, second);
-    SimulatedWitness third = site.witnesses().stream().filter(it -> !owners.contains(it)).findAny().orElseThrow();
+    SimulatedWitness third =
+        site.witnesses().stream().filter(it -> !owners.contains(it)).findAny().orElseThrow();
     world.runFor(Duration.ofMinutes(11));
-    List<Runnable> mends = owners.stream().map(owner -> sister.machine().cutWayTo(owner.machine())).toList();
+    List<Runnable> mends =
+        owners.stream().map(owner -> sister.machine().cutWayTo(owner.machine())).toList();
     world.runFor(Duration.ofMinutes(1));
     mends.forEach(Runnable::run);
 
@@ -429,17 +431,21 @@ class TwoOwnersTest extends DisasterWard {
     first.machine().kill();
     plugInSecond.run();
     restore(backup);
-    wake(doctor, nurse); outcomes.clear(); post(doctor, Content.of("not for the nurse"));
+    wake(doctor, nurse);
+    outcomes.clear();
+    post(doctor, Content.of("not for the nurse"));
     world.runFor(Duration.ofMinutes(1));
     assertThat(summaryOn(doctor, newestOn(doctor)).status().waitingFor())
         .contains(Status.Wait.WITNESS);
- assertThat(outcomes).isEmpty();
+    assertThat(outcomes).isEmpty();
     first.start();
     world.runFor(Duration.ofMinutes(1));
 
     Summary later = summaryOn(doctor, newestOn(doctor));
     assertThat(later.status().waitingFor()).isEmpty();
-    assertThat(later.members()).doesNotContainKey(nurse.user()); assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class); assertThat(wordsOn(nurse)).doesNotContain("not for the nurse");
+    assertThat(later.members()).doesNotContainKey(nurse.user());
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(wordsOn(nurse)).doesNotContain("not for the nurse");
   }
 
   @ParameterizedTest

@@ -294,7 +294,9 @@ public final class Gateway implements Gate {
     }
     // An election ends soon, and another node would wait for it too. Being cut off does not.
     boolean hung = cluster.whyHung().isPresent();
- if (following && !hung) { serving = true; } else if (serving && (hung || isCutOff())) {
+    if (following && !hung) {
+      serving = true;
+    } else if (serving && (hung || isCutOff())) {
       serving = false;
       var _ = threads.schedule(this::dismissServedDevices, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -11,7 +11,6 @@ import org.chainmail.consensus.storage.Positions;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Role;
@@ -24,7 +23,6 @@ import org.chainmail.protocol.UserId;
  * witness can withhold it, but cannot close a shard.
  */
 record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positions) {
-  
 
   byte[] signedBy(Signer signer) {
     Encoder all =

@@ -24,21 +24,17 @@ import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.LodgementFrame.Care;
 import org.chainmail.frames.Protos;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.directory.DirectoryMirror;
-import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Identity;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends a node's words to as few witnesses as will do, the quickest first, and to the rest if those
  * are late. All its shards share each signed lodgement. For one event loop.
  */
 final class Lodger {
-  
+
   private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long ASK_ALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -53,7 +49,6 @@ final class Lodger {
    */
   record Request(
       Map<Integer, Position> words,
-      
       Predicate<String> among,
       Predicate<Set<String>> enough,
       CompletableFuture<Optional<Set<String>>> keepers) {}
@@ -61,11 +56,11 @@ final class Lodger {
   private record Open(Request request, long revision, long sinceNanos) {}
 
   private final Signer signer;
-  
+
   private final EventLoop loop;
   private final Words words;
   private final WitnessLinks links;
-  
+
   private final List<Open> open = new ArrayList<>();
 
   /** By key and witness. */
@@ -73,8 +68,6 @@ final class Lodger {
 
   /** By key. */
   private final Map<Integer, Predicate<String>> lastAsked = new HashMap<>();
-
-  
 
   private long revision;
   private byte @Nullable [] frame;
@@ -85,7 +78,7 @@ final class Lodger {
 
   Lodger(Identity identity, DirectoryMirror mirror, EventLoop loop, Words words) {
     this.signer = identity.signer();
-    
+
     this.loop = loop;
     this.words = words;
     links = new WitnessLinks(identity, mirror, loop, words, this::settle);
@@ -103,7 +96,6 @@ final class Lodger {
     for (Request request : requests) {
       open.add(new Open(request, revision, waitedNanos));
       request.words.keySet().forEach(key -> lastAsked.put(key, request.among));
-      
     }
     requests.forEach(request -> quickestFor(request, nowNanos).forEach(this::update));
     settle();
@@ -116,7 +108,7 @@ final class Lodger {
 
   /** The others get each word a little later, in case those that have it lose their disks. */
   void tick(boolean pings) {
-    
+
     boolean everyones =
         links.all().size() <= PanelChoice.SIZE || ++ticks % TICKS_FOR_BYSTANDERS == 0;
     Predicate<WitnessLink> due =

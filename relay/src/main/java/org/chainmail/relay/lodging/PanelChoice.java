@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.chainmail.consensus.replica.WitnessRule;
 import org.chainmail.wire.directory.ListedWitness;
 
 /** Picks up to three witnesses for a shard, in as many zones as there are. It has no state. */
@@ -29,7 +28,7 @@ final class PanelChoice {
       String address = witness.address().toString();
       zones.put(address, witness.zone().isEmpty() ? address : witness.zone());
     }
-    
+
     List<String> order = new ArrayList<>(zones.keySet());
     Collections.rotate(order, -shard);
     order.sort(

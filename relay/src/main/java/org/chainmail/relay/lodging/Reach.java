@@ -1,9 +1,9 @@
 package org.chainmail.relay.lodging;
-import java.util.Objects;
-import java.util.HashSet;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.consensus.peer.Panel;
@@ -25,8 +25,8 @@ record Reach(
     Map<String, Long> distanceNanos,
     Set<String> answered,
     Map<String, Set<String>> unheardBeside,
- Set<String> gone,
- boolean regrouped) {
+    Set<String> gone,
+    boolean regrouped) {
   /** More than a witness in the same building takes to sync. */
   private static final long ANOTHER_SITE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
@@ -46,7 +46,10 @@ record Reach(
 
   private Set<String> heardBeside(Set<String> keepers) {
     Set<String> heard = new HashSet<>(keepers);
-    keepers.stream().map(unheardBeside::get).filter(Objects::nonNull).forEach(unheard -> heard.addAll(listedBut(unheard)));
+    keepers.stream()
+        .map(unheardBeside::get)
+        .filter(Objects::nonNull)
+        .forEach(unheard -> heard.addAll(listedBut(unheard)));
     return heard;
   }
 

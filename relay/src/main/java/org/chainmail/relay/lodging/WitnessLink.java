@@ -21,7 +21,7 @@ final class WitnessLink implements FrameHandler {
 
     void onKept();
 
- void onPong(WitnessLink link);
+    void onPong(WitnessLink link);
 
     /** It has been heard for the first time, or has ended. */
     void onChange(WitnessLink link);
@@ -49,7 +49,7 @@ final class WitnessLink implements FrameHandler {
   private long sent;
   private long kept;
   private int unansweredTicks;
- private int ticksSincePing;
+  private int ticksSincePing;
   private long usualNanos;
   private long shortestNanos;
 
@@ -76,9 +76,12 @@ final class WitnessLink implements FrameHandler {
   }
 
   boolean isLive() {
-    return heard && silentTicks() <= STUCK_TICKS; }
+    return heard && silentTicks() <= STUCK_TICKS;
+  }
 
- private int silentTicks() { return Math.max(unansweredTicks, ticksSincePing); }
+  private int silentTicks() {
+    return Math.max(unansweredTicks, ticksSincePing);
+  }
 
   boolean wasSent(long revision) {
     return sent >= revision;

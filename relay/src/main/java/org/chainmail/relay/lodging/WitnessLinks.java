@@ -24,7 +24,8 @@ final class WitnessLinks implements WitnessLink.Listener {
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
 
   /**
-   * A node that has lost every link may have been resumed from a snapshot. It waits for as many witnesses as must know, and this long for the rest, in case one of those has lost its disk.
+   * A node that has lost every link may have been resumed from a snapshot. It waits for as many
+   * witnesses as must know, and this long for the rest, in case one of those has lost its disk.
    */
   private static final int REGROUPING_TICKS = 10;
 
@@ -40,7 +41,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Map<String, WitnessLink> links = new HashMap<>();
   private final Set<String> answered = new HashSet<>();
   private final Continuity continuity = new Continuity();
- private final Map<String, Integer> silentTicks = new HashMap<>();
+  private final Map<String, Integer> silentTicks = new HashMap<>();
   private int regroupingTicks = REGROUPING_TICKS;
   private int ticksUntilDial;
   private volatile Reach reach;
@@ -107,7 +108,8 @@ final class WitnessLinks implements WitnessLink.Listener {
         Map.copyOf(
             Maps.transformValues(
                 Maps.filterValues(links, WitnessLink::isLive), WitnessLink::shortestNanos)),
-        Set.copyOf(answered), continuity.unheard(),
+        Set.copyOf(answered),
+        continuity.unheard(),
         Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()),
         regroupingTicks == 0);
   }
@@ -156,11 +158,11 @@ final class WitnessLinks implements WitnessLink.Listener {
   public void onChange(WitnessLink link) {
     if (!link.hasEnded()) {
       answered.add(link.address());
- continuity.onLinked(link.address(), listed());
- all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
+      continuity.onLinked(link.address(), listed());
+      all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
     } else if (links.remove(link.address(), link) && link.isHeard()) {
- continuity.onUnlinked(link.address());
- ticksUntilDial = 0;
+      continuity.onUnlinked(link.address());
+      ticksUntilDial = 0;
     }
     review();
   }

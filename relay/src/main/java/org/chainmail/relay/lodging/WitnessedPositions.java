@@ -1,5 +1,4 @@
 package org.chainmail.relay.lodging;
-import java.util.function.Function;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
@@ -19,12 +18,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
-import org.chainmail.consensus.replica.WitnessRule;
-import org.chainmail.frames.LodgementFrame.Care;
 import org.chainmail.protocol.Level;
 import org.chainmail.relay.lodging.Lodger.Request;
 import org.chainmail.relay.timing.Timings;
@@ -74,12 +72,9 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
                 || panel.getMembersList().contains(witness)
                 || panel.getFormerList().contains(witness)
                 || Collections.disjoint(panel.getMembersList(), reach().listed());
-    
+
     Timer.Sample asked = Timer.start();
-    return ask(
-            cluster,
-            positions,
-            among, keepers -> reach().areEnoughForReceipt(keepers, panel))
+    return ask(cluster, positions, among, keepers -> reach().areEnoughForReceipt(keepers, panel))
         .thenApply(
             keepers -> {
               asked.stop(waits);
@@ -102,7 +97,6 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     return ask(
             cluster,
             positions,
-            
             members::contains,
             keepers -> !Collections.disjoint(keepers, members))
         .thenApply(keepers -> keepers.flatMap(some -> some.stream().findAny()));
@@ -118,7 +112,6 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   private synchronized CompletableFuture<Optional<Set<String>>> ask(
       ByteString cluster,
       Map<Integer, Position> positions,
-      
       Predicate<String> among,
       Predicate<Set<String>> enough) {
     if (closed) {
@@ -212,7 +205,8 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     List<String> lacking = reach.lacking(which.apply(reach), panel);
     return lacking.isEmpty()
         ? "the witnesses"
-        : (lacking.size() == 1 ? "the witness at " : "the witnesses at ") + String.join(" and ", lacking);
+        : (lacking.size() == 1 ? "the witness at " : "the witnesses at ")
+            + String.join(" and ", lacking);
   }
 
   @Override

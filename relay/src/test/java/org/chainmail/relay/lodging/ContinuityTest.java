@@ -49,7 +49,9 @@ class ContinuityTest {
           continuity.onAnswer(witness);
         }
         for (String keeper : working) {
-          assertThat(Sets.union(continuity.unheard().get(keeper), heard)).as("seed %d", seed).containsAll(LISTED);
+          assertThat(Sets.union(continuity.unheard().get(keeper), heard))
+              .as("seed %d", seed)
+              .containsAll(LISTED);
         }
       }
     }

@@ -16,14 +16,17 @@ class ReachTest {
   @Test
   void aNodeThatHadLostEveryLinkGivesTheRestTimeToAnswer() {
     assertThat(reach(THREE, TWO_NEAR, false).canLodge(PANEL)).isFalse();
-    
+
     assertThat(reach(THREE, TWO_NEAR, true).canLodge(PANEL)).isTrue();
-    }
+  }
 
   @Test
   void aRestartHearsItsWholePanelHoweverLongThatTakes() {
     assertThat(reach(THREE, TWO_NEAR, true).hasHeardEnough(PANEL)).isFalse();
-    assertThat(reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L), false).hasHeardEnough(PANEL)).isTrue();
+    assertThat(
+            reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L), false)
+                .hasHeardEnough(PANEL))
+        .isTrue();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,7 +29,6 @@ import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.channel.Disconnect;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -162,7 +159,9 @@ class WitnessedPositionsTest {
         .during(Duration.ofSeconds(6))
         .atMost(PATIENCE)
         .until(() -> node.lodged(CLUSTER, 0, ANY).isEmpty());
-    await().atMost(PATIENCE).until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
 
     startWitness(1, word(self, CLUSTER, FAR));
     await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY), Optional::isPresent);
@@ -180,7 +179,9 @@ class WitnessedPositionsTest {
       await()
           .atMost(PATIENCE)
           .until(() -> hangUps.get() > 0 || node.lodged(CLUSTER, 0, ANY).isPresent());
-      await().atMost(PATIENCE).until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> node.awaited(ANY), ("the witness at " + witnesses.get(1))::equals);
       assertThat(node.lodged(CLUSTER, 0, ANY)).isEmpty();
     }
 
@@ -262,7 +263,10 @@ class WitnessedPositionsTest {
 
     startWitness(0, word(self, CLUSTER, NEAR));
     await().atMost(PATIENCE).until(() -> !node.heardSoFar(CLUSTER, 0).isEmpty());
-    await().during(Duration.ofSeconds(2)).atMost(PATIENCE).until(() -> !node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(PATIENCE)
+        .until(() -> !node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
 
     startWitness(1);
     await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
@@ -280,7 +284,7 @@ class WitnessedPositionsTest {
     BlockingQueue<byte[]> second = startWitness(2);
     await().atMost(PATIENCE).until(() -> node.canLodge(allThree()));
 
- assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
+    assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
     assertThat(node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()).isTrue();
     assertThat(List.of(first.remove(), second.remove()))
         .map(this::positionsIn)
@@ -328,7 +332,8 @@ class WitnessedPositionsTest {
     Position summed = FAR.toBuilder().setChecksum(-7).build();
     var word = new Lodgement(self.certificate().subject(), CLUSTER, Map.of(0, summed, 1, NEAR));
 
-    assertThat(positionsIn(word.signedBy(self.signer()))).isEqualTo(word.positions()); }
+    assertThat(positionsIn(word.signedBy(self.signer()))).isEqualTo(word.positions());
+  }
 
   private WitnessedPositions startNode() {
     WitnessedPositions node = new WitnessedPositions(self, mirror);

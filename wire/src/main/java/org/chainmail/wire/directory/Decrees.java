@@ -62,6 +62,10 @@ public final class Decrees {
     return notice == null ? OptionalInt.empty() : OptionalInt.of(notice.successorShard());
   }
 
+  public synchronized List<RestoreNotice> restoreNotices() {
+    return List.copyOf(notices.values());
+  }
+
   public synchronized Optional<RestoreNotice> restoreNotice(int shard) {
     return Optional.ofNullable(notices.get(shard));
   }

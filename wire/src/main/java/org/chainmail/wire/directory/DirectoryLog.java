@@ -1,9 +1,4 @@
 package org.chainmail.wire.directory;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.util.Optional;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -11,11 +6,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Decoder;
@@ -27,6 +26,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.identity.PrivateFiles;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,15 +69,15 @@ public final class DirectoryLog implements AutoCloseable {
 
   private record Unwritten(long offset, int bytes) {}
 
- private final Path path;
+  private final Path path;
 
   // Not a FileChannel, which one interrupted reader would close for all.
   private final RandomAccessFile file;
   private Position end;
   private Level level = Level.ONE;
 
- /** What the last append could not write, if it failed. */
- private volatile @Nullable Unwritten unwritten;
+  /** What the last append could not write, if it failed. */
+  private volatile @Nullable Unwritten unwritten;
 
   private DirectoryLog(Path path, RandomAccessFile file, Position end) {
     this.path = path;
@@ -160,9 +160,12 @@ public final class DirectoryLog implements AutoCloseable {
       file.getFD().sync();
     } catch (IOException e) {
       unwritten = new Unwritten(end.offset, Math.toIntExact(next.offset - end.offset));
-      file.setLength(end.offset); throw new IOException("cannot write " + path + ": " + e.getMessage(), e); }
+      file.setLength(end.offset);
+      throw new IOException("cannot write " + path + ": " + e.getMessage(), e);
+    }
     unwritten = null;
-    end = next; }
+    end = next;
+  }
 
   /** After a failed append, tries as much in a scratch file, so that a repair shows by itself. */
   public Optional<String> whyCannotAppend() {
@@ -170,12 +173,18 @@ public final class DirectoryLog implements AutoCloseable {
     if (failed == null) {
       return Optional.empty();
     }
-    try (FileChannel scratch = FileChannel.open(path.resolveSibling(".write-test"), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+    try (FileChannel scratch =
+        FileChannel.open(
+            path.resolveSibling(".write-test"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
       Channels.newOutputStream(scratch.position(failed.offset)).write(new byte[failed.bytes]);
       scratch.force(true);
       return Optional.empty();
     } catch (IOException e) {
-      return Optional.of("its disk takes no more, so nobody can be enrolled or revoked (" + e.getMessage() + ")");
+      return Optional.of(
+          "its disk takes no more, so nobody can be enrolled or revoked (" + e.getMessage() + ")");
     }
   }
 

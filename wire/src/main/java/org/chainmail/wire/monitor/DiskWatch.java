@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,11 +33,13 @@ public final class DiskWatch implements AutoCloseable {
   /** Ticks are counted, and not time, so that a pause of the process does not accuse its disk. */
   static final long MOST_TICKS = LIMIT.dividedBy(TICK);
 
-  private static final String HUNG = "its disk has left a write unfinished for over " + LIMIT.toSeconds() + " s";
+  private static final String HUNG =
+      "its disk has left a write unfinished for over " + LIMIT.toSeconds() + " s";
 
   /** One is for the sync, which may never return. */
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("disk-watch-", 0).factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("disk-watch-", 0).factory());
 
   private final Map<Thread, Long> busySinceTick = new ConcurrentHashMap<>();
   private final LongSupplier syncingNanos;
@@ -56,10 +57,13 @@ public final class DiskWatch implements AutoCloseable {
 
   /** Also syncs a nameless file there once a second, so that an idle server finds out too. */
   public void start(Path folder) throws IOException {
-    FileChannel file = FileChannel.open(folder.resolve(".disk-watch"), CREATE, WRITE, DELETE_ON_CLOSE);
+    FileChannel file =
+        FileChannel.open(folder.resolve(".disk-watch"), CREATE, WRITE, DELETE_ON_CLOSE);
     scratch = file;
     var _ = threads.scheduleWithFixedDelay(() -> time(() -> sync(file)), 1, 1, TimeUnit.SECONDS);
-    var _ = threads.scheduleWithFixedDelay(this::tick, TICK.toMillis(), TICK.toMillis(), TimeUnit.MILLISECONDS);
+    var _ =
+        threads.scheduleWithFixedDelay(
+            this::tick, TICK.toMillis(), TICK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** For tasks that only a hung disk makes long. */
@@ -94,7 +98,9 @@ public final class DiskWatch implements AutoCloseable {
     ticks = now;
     syncingTicks = Math.min(syncingTicks + 1, syncingNanos.getAsLong() / TICK.toNanos());
     boolean was = hung;
-    hung = syncingTicks > MOST_TICKS || busySinceTick.values().stream().anyMatch(since -> now - since > MOST_TICKS);
+    hung =
+        syncingTicks > MOST_TICKS
+            || busySinceTick.values().stream().anyMatch(since -> now - since > MOST_TICKS);
     if (hung && !was) {
       LOG.error("This server takes no part for now, because {}", HUNG);
       onHang.run();

@@ -19,8 +19,8 @@ public interface FrameHandler {
   default void onReadComplete() {}
 
   /** The peer has answered a ping. */
- default void onPong() {}
+  default void onPong() {}
 
- /** See {@link Connection#isWritable}. */
+  /** See {@link Connection#isWritable}. */
   default void onWritabilityChanged() {}
 }

@@ -31,10 +31,12 @@ public record UnlessRevoked(Hash peer, Predicate<Hash> isRevoked, FrameHandler h
   }
 
   @Override
-  public void onPong() { handler.onPong(); }
+  public void onPong() {
+    handler.onPong();
+  }
 
- @Override
- public void onReadComplete() {
+  @Override
+  public void onReadComplete() {
     handler.onReadComplete();
   }
 

@@ -12,12 +12,15 @@ class DiskWatchTest {
 
   @Test
   void aDiskHangsForAsLongAsOneTaskIsOverdue() {
-    watch.timing(Runnable::run).execute(() -> {
-      tick(DiskWatch.MOST_TICKS);
-      assertThat(watch.whyHung()).isEmpty();
-      tick(5);
-      assertThat(watch.whyHung()).isPresent();
-    });
+    watch
+        .timing(Runnable::run)
+        .execute(
+            () -> {
+              tick(DiskWatch.MOST_TICKS);
+              assertThat(watch.whyHung()).isEmpty();
+              tick(5);
+              assertThat(watch.whyHung()).isPresent();
+            });
     tick(1);
 
     assertThat(watch.whyHung()).isEmpty();

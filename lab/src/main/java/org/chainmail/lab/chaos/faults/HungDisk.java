@@ -15,8 +15,14 @@ public final class HungDisk implements AutoCloseable {
   public static Optional<HungDisk> of(long pid) {
     try {
       Process tracer =
-          new ProcessBuilder("strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
-                  "--inject=fsync,fdatasync:delay_enter=1000s", "--attach=" + pid).start();
+          new ProcessBuilder(
+                  "strace",
+                  "--follow-forks",
+                  "--output=/dev/null",
+                  "--trace=fsync,fdatasync",
+                  "--inject=fsync,fdatasync:delay_enter=1000s",
+                  "--attach=" + pid)
+              .start();
       HungDisk disk = new HungDisk(tracer);
       if (String.valueOf(tracer.errorReader().readLine()).contains(" attached")) {
         return Optional.of(disk);

@@ -1,5 +1,7 @@
 # Results over HL7
 
+This is the first design. [Its reader and its corrections were replaced](hl7-what-stands.md).
+
 ## Problem
 
 A laboratory's system speaks HL7 v2, and the example bot read a file. Its journal entries list what goes wrong when results are posted by a program: a result twice, a result never, and an old value after its amendment.

@@ -85,11 +85,11 @@ final class Hl7Command extends DeviceAction {
   @Override
   int run(Device device) throws Exception {
     Optional<SslContext> tls = tls();
+    DeviceChat chat = new DeviceChat(device, patience);
     WardRoutes routes =
-        new WardRoutes(this, device, Optional.ofNullable(routesFile), Optional.ofNullable(to));
+        new WardRoutes(this, chat, Optional.ofNullable(routesFile), Optional.ofNullable(to));
     routes.check();
-    ResultPoster poster =
-        new ResultPoster(device, routes, any -> Successors.onFrom(device, any).getLast(), patience);
+    ResultPoster poster = new ResultPoster(chat, routes, encoding);
     try (MllpServer server =
         new MllpServer(bytes -> answer(new Hl7Message(bytes), poster), this::tell)) {
       InetSocketAddress at = server.listen(port, tls);
@@ -106,7 +106,7 @@ final class Hl7Command extends DeviceAction {
 
   private byte[] answer(Hl7Message message, ResultPoster poster) {
     try {
-      note(message, poster.post(message, message.reports(encoding)) ? "posted" : "repeat", null);
+      note(message, poster.post(message) ? "posted" : "repeat", null);
       return message.accepted();
     } catch (Rejection | InterruptedException | RuntimeException e) {
       Rejection why =

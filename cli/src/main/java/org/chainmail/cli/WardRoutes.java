@@ -8,24 +8,32 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Chat;
 import org.chainmail.cli.hl7.Rejection;
 import org.chainmail.cli.hl7.ResultPoster;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.Settings;
 
 /** Finds where a ward's results go. The file is read each time, so it can change. Thread-safe. */
 final class WardRoutes implements ResultPoster.Routes {
+  private record Route(Conversation to, boolean isByTitle) {}
+
   private final DeviceAction action;
   private final Device device;
+  private final DeviceChat chat;
   private final Optional<Path> file;
   private final Optional<String> otherwise;
-  private final Map<String, Conversation> found = new ConcurrentHashMap<>();
+  private final Map<String, Route> found = new ConcurrentHashMap<>();
 
-  WardRoutes(DeviceAction action, Device device, Optional<Path> file, Optional<String> otherwise) {
+  WardRoutes(
+      DeviceAction action, DeviceChat chat, Optional<Path> file, Optional<String> otherwise) {
     this.action = action;
-    this.device = device;
+    this.chat = chat;
+    device = chat.device();
     this.file = file;
     this.otherwise = otherwise;
   }
@@ -38,14 +46,14 @@ final class WardRoutes implements ResultPoster.Routes {
   }
 
   @Override
-  public Conversation to(String ward) throws Rejection, InterruptedException {
+  public Chat.Ward to(String ward) throws Rejection, InterruptedException {
     try {
       Optional<String> name = Optional.ofNullable(wards().get(ward)).or(() -> otherwise);
       if (name.isEmpty()) {
         throw Rejection.error(
             ward.isEmpty() ? "PV1-3 names no ward" : "there is no route for the ward " + ward);
       }
-      return named(name.get());
+      return chat.wardOf(named(name.get()));
     } catch (IOException | ExecutionException | CommandFailure e) {
       throw Rejection.refusal("it cannot be routed: " + FailureReporter.explain(e));
     }
@@ -64,16 +72,33 @@ final class WardRoutes implements ResultPoster.Routes {
     return wards;
   }
 
+  /**
+   * A title can pass to another conversation, so it is checked here, and again as a result leaves.
+   */
   private Conversation named(String name) throws InterruptedException, ExecutionException {
-    Conversation conversation = found.get(name);
-    if (conversation == null) {
+    Route route = found.get(name);
+    if (route == null || isOutdated(route, name)) {
       ConversationId id = new ConversationFinder(action, device).toSendAfreshTo(name, true).id();
-      conversation = device.conversation(id);
-      if (DeviceAction.stored(conversation).isEmpty()) {
-        action.await(conversation.catchUp());
+      Conversation to = device.conversation(id);
+      if (DeviceAction.stored(to).isEmpty()) {
+        action.await(to.catchUp());
       }
-      found.put(name, conversation);
+      route =
+          new Route(
+              to,
+              newest(to).filter(it -> it.title().equals(name) && it.duty().isEmpty()).isPresent());
+      found.put(name, route);
     }
-    return conversation;
+    return route.isByTitle ? route.to.requiring(new Condition.Titled(name)) : route.to;
+  }
+
+  private boolean isOutdated(Route route, String name) {
+    return newest(route.to)
+        .filter(it -> Successors.isStopped(it) || (route.isByTitle && !it.title().equals(name)))
+        .isPresent();
+  }
+
+  private Optional<Summary> newest(Conversation anyPart) {
+    return DeviceAction.stored(Successors.onFrom(device, anyPart).getLast());
   }
 }

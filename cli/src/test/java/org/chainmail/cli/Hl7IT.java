@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,8 +27,7 @@ class Hl7IT extends SharedWard {
 
   private String title;
   private String chat;
-  private Typed listener;
-  private int port;
+  private Hl7Listener listener;
 
   @BeforeAll
   static void enroll() {
@@ -52,7 +50,7 @@ class Hl7IT extends SharedWard {
     listen("--to", chat);
     String first = result("1", "7N", POTASSIUM, SODIUM);
     assertThat(send(first)).contains("MSA|AA|1");
-    listener.kill();
+    listener.close();
     listen("--to", chat);
     assertThat(send(first)).contains("MSA|AA|1");
     assertThat(send(result("1", "7N", SODIUM))).contains("MSA|AE|1|its control id was used");
@@ -66,7 +64,8 @@ class Hl7IT extends SharedWard {
     assertThat(read.getLast().get("body").asText())
         .containsSubsequence("CORRECTED", "Potassium: 4.1", "earlier report", "Sodium: 139")
         .doesNotContain("6.4");
-    assertThat(listener.out() + listener.err()).doesNotContain("Okafor", "Potassium");
+    assertThat(listener.command.out() + listener.command.err())
+        .doesNotContain("Okafor", "Potassium");
   }
 
   @Test
@@ -121,6 +120,45 @@ class Hl7IT extends SharedWard {
   }
 
   @Test
+  void resultsFollowATitleToAnotherWardAndAWithdrawnOneStaysOut() {
+    ward.as("alice", "send", chat, "Welcome").succeeds();
+    ward.as("lab", "read", chat).succeeds();
+    listen("--to", title);
+    assertThat(send(result("1", "7N", SODIUM.replace("|F", "|P")))).contains("MSA|AA|1");
+    ward.as("lab", "withdraw", chat, "2").succeeds();
+    ward.as("alice", "rename", chat, "Closed").succeeds();
+    String present = ward.create("lab", title, "alice");
+    ward.as("lab", "read", chat).succeeds();
+
+    assertThat(send(result("2", "7N", POTASSIUM))).contains("MSA|AA|2");
+
+    assertThat(Ward.texts(ward.read("alice", chat))).noneMatch(it -> it.contains("Okafor"));
+    assertThat(Ward.texts(ward.read("alice", present))).singleElement().asString().contains("6.4");
+  }
+
+  @Test
+  void aResultForARoleThatHasEndedIsAnError() {
+    ward.onCluster("authority", "role", "Renal registrar", "--people=alice").succeeds();
+    listen("--to", "Renal registrar");
+    assertThat(send(result("1", "7N", SODIUM))).contains("MSA|AA|1");
+    String call = ward.read("alice", "Renal registrar").getFirst().get("conversation").asText();
+    ward.onCluster("authority", "role", "Renal registrar", "--end").succeeds();
+    await()
+        .atMost(Typed.PATIENCE)
+        .pollInSameThread()
+        .until(
+            () ->
+                !ward.as("lab", "status", call, "--json")
+                    .succeeds()
+                    .line()
+                    .get("members")
+                    .toString()
+                    .contains("alice"));
+
+    assertThat(send(result("2", "7N", POTASSIUM))).contains("MSA|AE|2");
+  }
+
+  @Test
   void overTlsOnlyAListedSenderIsHeard() {
     for (String name : List.of("server", "sender", "stranger")) {
       openssl(
@@ -142,13 +180,7 @@ class Hl7IT extends SharedWard {
   }
 
   private void listen(String... options) {
-    Stream<String> words =
-        Stream.concat(Stream.of("hl7", "--port=0", "--json"), Stream.of(options));
-    listener = ward.as("lab", words.toArray(String[]::new));
-    await()
-        .atMost(Typed.PATIENCE)
-        .untilAsserted(() -> assertThat(listener.lines()).as(listener.err()).isNotEmpty());
-    port = listener.line().get("port").asInt();
+    listener = new Hl7Listener(ward, folder, options);
   }
 
   private String result(String controlId, String wardCode, String... observations) {
@@ -164,22 +196,13 @@ class Hl7IT extends SharedWard {
   }
 
   private String send(String message) {
-    String script =
-        """
-        import hl7, hl7.client, sys
-        with hl7.client.MLLPClient("127.0.0.1", int(sys.argv[1])) as client:
-            print(hl7.parse(client.send_message(sys.stdin.buffer.read()).strip(b"\\x0b\\x1c\\r")))
-        """;
-    return new Typed(new ProcessBuilder("/usr/bin/python3", "-c", script, "" + port), folder)
-        .input(message.getBytes(UTF_8))
-        .succeeds()
-        .out();
+    return listener.send(message);
   }
 
   private Typed sendOverTls(String as, String message) {
     return openssl(
             "s_client -quiet -connect 127.0.0.1:%d -cert %s.pem -key %s.key"
-                .formatted(port, as, as))
+                .formatted(listener.port, as, as))
         .input(("\u000b" + message + "\u001c\r").getBytes(UTF_8));
   }
 

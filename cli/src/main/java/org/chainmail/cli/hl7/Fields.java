@@ -1,128 +1,87 @@
 package org.chainmail.cli.hl7;
 
-import ca.uhn.hl7v2.HL7Exception;
-import ca.uhn.hl7v2.model.GenericMessage;
-import ca.uhn.hl7v2.model.GenericSegment;
-import ca.uhn.hl7v2.model.Type;
-import ca.uhn.hl7v2.parser.DefaultEscaping;
-import ca.uhn.hl7v2.parser.EncodingCharacters;
-import ca.uhn.hl7v2.parser.GenericModelClassFactory;
-import ca.uhn.hl7v2.parser.PipeParser;
-import ca.uhn.hl7v2.util.Terser;
-import com.google.common.base.Strings;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
- * One segment, read by position. HAPI's model of any one version would refuse what laboratories
- * really send, and the fields that matter here are the same in all. An absent field is empty.
+ * One segment, read by position. A model of any one version would refuse what laboratories really
+ * send, and the fields that matter here are the same in all. What is absent is empty.
  */
 final class Fields {
-  private static final PipeParser PARSER = PipeParser.getInstanceWithNoValidation();
-  private static final DefaultEscaping ESCAPING = new DefaultEscaping();
-
-  private interface Call<T> {
-    T make() throws HL7Exception;
-  }
-
-  private final GenericSegment segment;
-  private final EncodingCharacters marks;
-  private final String escape;
-
-  Fields(String name, EncodingCharacters marks) {
-    GenericMessage parent = new GenericMessage.V25(new GenericModelClassFactory());
-    parent.setParser(PARSER);
-    segment = new GenericSegment(parent, name);
-    this.marks = marks;
-    escape = String.valueOf(marks.getEscapeCharacter());
-  }
-
-  static Fields parse(String line, EncodingCharacters marks) {
-    Fields fields = new Fields(line.substring(0, 3), marks);
-    return hapi(
-        () -> {
-          PARSER.parse(fields.segment, fields.withStrayEscapesKept(line), marks);
-          return fields;
-        });
-  }
-
-  /** HAPI drops one that begins no sequence, and "120\80" would read "12080". */
-  private String withStrayEscapesKept(String line) {
-    if (name().equals("MSH") || !line.contains(escape)) {
-      return line;
+  /** A field's repeat, or a part of one. */
+  record Value(String raw, Marks marks) {
+    /** With any separators in it, which senders fail to escape in "10^9/L" or "A&E". */
+    String text() {
+      return marks.plain(raw);
     }
-    return sequences("%1$s(([FSTREHN]|[XCM]\\p{XDigit}+|\\.[a-z]{2}[ +\\d-]*)%1$s)?")
-        .matcher(line)
-        .replaceAll(
-            it ->
-                Matcher.quoteReplacement(it.group(1) == null ? escape + "E" + escape : it.group()));
+
+    List<Value> components() {
+      return split(marks.component());
+    }
+
+    List<Value> subcomponents() {
+      return split(marks.subcomponent());
+    }
+
+    Value component(int number) {
+      return Iterables.get(components(), number - 1, new Value("", marks));
+    }
+
+    String get(int component) {
+      return component(component).text();
+    }
+
+    /** A place or a surname can have a second and third part that only explain the first. */
+    String name() {
+      return subcomponents().size() > 2 ? subcomponents().getFirst().text() : text();
+    }
+
+    private List<Value> split(char separator) {
+      return Splitter.on(separator).splitToStream(raw).map(it -> new Value(it, marks)).toList();
+    }
+  }
+
+  private final List<String> fields;
+  private final Marks marks;
+
+  Fields(String line, Marks marks) {
+    fields = new ArrayList<>(Splitter.on(marks.field()).splitToList(line));
+    if (name().equals("MSH")) {
+      fields.add(1, String.valueOf(marks.field()));
+    }
+    this.marks = marks;
   }
 
   String name() {
-    return segment.getName();
+    return fields.getFirst();
+  }
+
+  boolean reaches(int field) {
+    return field < fields.size();
+  }
+
+  List<Value> repeats(int field) {
+    return new Value(reaches(field) ? fields.get(field) : "", marks).split(marks.repeat());
+  }
+
+  Value first(int field) {
+    List<Value> all = repeats(field);
+    return Iterables.find(all, it -> !it.raw.isBlank(), all.getFirst());
   }
 
   String get(int field) {
-    return get(field, 1);
+    return first(field).get(1);
   }
 
-  String get(int field, int component) {
-    return get(field, 0, component);
-  }
-
-  String get(int field, int repeat, int component) {
-    return plain(Strings.nullToEmpty(hapi(() -> Terser.get(segment, field, repeat, component, 1))));
-  }
-
-  /** Each repeat with its separators, which senders fail to escape in "10^9/L" or "A&E". */
+  /** The text of each repeat. */
   List<String> whole(int field) {
-    Type[] repeats = hapi(() -> segment.getField(field));
-    return Stream.of(repeats)
-        .map(repeat -> plain(ESCAPING.unescape(PipeParser.encode(repeat, marks), marks)))
-        .toList();
+    return Lists.transform(repeats(field), Value::text);
   }
 
-  /** The words of a coded field, or else its code. */
-  String label(int field, int repeat) {
-    return get(field, repeat, get(field, repeat, 2).isEmpty() ? 1 : 2);
-  }
-
-  private String plain(String text) {
-    if (!text.contains(escape)) {
-      return text.equals("\"\"") ? "" : text.strip();
-    }
-    String broken =
-        sequences("%1$s(\\.br|\\.sp[ \\d]*|(?i:X(00)?(0D0A|0D|0A)))%1$s")
-            .matcher(text)
-            .replaceAll("\n");
-    return sequences("%1$s[HN]%1$s").matcher(broken).replaceAll("").strip();
-  }
-
-  private Pattern sequences(String form) {
-    return Pattern.compile(form.replace("%1$s", Pattern.quote(escape)));
-  }
-
-  Fields set(int field, String... components) {
-    return hapi(
-        () -> {
-          for (int i = 0; i < components.length; i++) {
-            Terser.set(segment, field, 0, i + 1, 1, components[i].replace('\n', ' '));
-          }
-          return this;
-        });
-  }
-
-  String encode() {
-    return PipeParser.encode(segment, marks) + "\r";
-  }
-
-  private static <T> T hapi(Call<T> call) {
-    try {
-      return call.make();
-    } catch (HL7Exception e) {
-      throw new IllegalArgumentException("a segment does not parse", e);
-    }
+  String asItCame() {
+    return String.join(String.valueOf(marks.field()), fields);
   }
 }

@@ -1,5 +1,7 @@
 package org.chainmail.cli.hl7;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -23,23 +25,33 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** Takes messages framed by MLLP, and answers each connection's one at a time, in order. */
 public final class MllpServer implements AutoCloseable {
   private static final int MOST_BYTES = 16 << 20;
   private static final int MOST_CONNECTIONS = 64;
   private static final byte[] START = {0x0b};
+  private static final Pattern START_OF_A_MESSAGE =
+      Pattern.compile("\\x0b" + Hl7Message.OPENING + "MSH\\p{Punct}{5}");
   private static final byte[] END = {0x1c, 0x0d};
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final Semaphore room = new Semaphore(MOST_CONNECTIONS);
+
+  /** The one that was heard longest ago is first. Only the loop touches it. */
+  private final Map<Sender, Channel> open = new LinkedHashMap<>();
+
   private final UnaryOperator<byte[]> answerer;
   private final Consumer<String> log;
 
@@ -87,25 +99,60 @@ public final class MllpServer implements AutoCloseable {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  /** From the last start, since a sender may have begun again midway. */
+  private static byte[] messageIn(byte[] frame) {
+    String bytes = new String(frame, ISO_8859_1);
+    int start =
+        START_OF_A_MESSAGE
+            .matcher(bytes)
+            .results()
+            .mapToInt(MatchResult::start)
+            .max()
+            .orElse(bytes.indexOf(START[0]));
+    return Arrays.copyOfRange(frame, start + 1, frame.length);
+  }
+
+  /** Senders leave connections behind, and those must not keep a result out. */
+  private void closeTheIdlest() {
+    open.keySet().stream()
+        .filter(it -> it.unanswered == 0)
+        .min(Comparator.comparing(it -> it.hasSpoken))
+        .map(open::remove)
+        .ifPresent(
+            channel -> {
+              log.accept(
+                  "Closing the idle connection from %s, to make room."
+                      .formatted(channel.remoteAddress()));
+              var _ = channel.close();
+            });
+  }
+
   private final class Sender extends SimpleChannelInboundHandler<ByteBuf> {
     private final Executor inOrder =
         MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     private int unanswered;
+    private boolean hasSpoken;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      if (room.tryAcquire()) {
-        var _ = context.channel().closeFuture().addListener(_ -> room.release());
+      if (open.size() == MOST_CONNECTIONS) {
+        closeTheIdlest();
+      }
+      if (open.size() < MOST_CONNECTIONS) {
+        open.put(this, context.channel());
+        var _ = context.channel().closeFuture().addListener(_ -> open.remove(this));
       } else {
-        exceptionCaught(context, new IOException(MOST_CONNECTIONS + " others are open"));
+        exceptionCaught(context, new IOException(MOST_CONNECTIONS + " others await their answers"));
       }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-      // From the last start, since a sender may have begun again midway.
-      int start = frame.indexOf(frame.writerIndex(), frame.readerIndex(), START[0]) + 1;
-      byte[] message = ByteBufUtil.getBytes(frame, start, frame.writerIndex() - start);
+      hasSpoken = true;
+      if (open.remove(this) != null) {
+        open.put(this, context.channel());
+      }
+      byte[] message = messageIn(ByteBufUtil.getBytes(frame));
       answer(context, () -> answerer.apply(message));
     }
 

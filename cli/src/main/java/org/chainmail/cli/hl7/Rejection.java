@@ -23,6 +23,19 @@ public final class Rejection extends Exception {
     return new Rejection("AR", why);
   }
 
+  public static Rejection noReceiptYet() {
+    return refusal(
+        "a result of its order has no receipt yet. Send it again, with the same control id");
+  }
+
+  Rejection after(String words) {
+    return new Rejection(code, words + getMessage());
+  }
+
+  boolean isError() {
+    return code.equals("AE");
+  }
+
   String code() {
     return code;
   }

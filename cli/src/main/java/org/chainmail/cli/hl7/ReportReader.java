@@ -1,227 +1,214 @@
 package org.chainmail.cli.hl7;
 
-import com.google.common.base.Strings;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import static org.chainmail.cli.hl7.Phrases.after;
+import static org.chainmail.cli.hl7.Phrases.bracketed;
+import static org.chainmail.cli.hl7.Phrases.firstOf;
+import static org.chainmail.cli.hl7.Phrases.joined;
+
+import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Fields.Value;
+import org.chainmail.cli.hl7.Result.Effect;
+import org.chainmail.cli.hl7.Result.Stage;
 
-/** Turns the segments of an ORU^R01 into reports. */
+/** Reads one order of an ORU^R01. */
 final class ReportReader {
-  /** HL7's panic and off-scale flags, and the usual local ones. */
-  private static final Pattern CRITICAL =
-      Pattern.compile("(?i)HH|LL|AA|<|>|C|C[HL]|P[HL]|CRIT.*|PANIC.*");
+  static final String TEST = "TEST MESSAGE";
+  static final String DOT = " · ";
+  static final String TAKEN = "taken ";
 
-  private static final Pattern TIME =
-      Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d)(?:(\\d\\d)(\\d\\d)[\\d.]*)?([+-]\\d{4})?");
-  private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
-  private static final Set<String> PRELIMINARY = Set.of("P", "R", "S", "I");
-  private static final Map<String, String> VOID =
-      Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,");
-  private static final String NO_VALUE = "no value";
+  private final Fields header;
+  private final OrderSegments order;
+  private final Fields patient;
+  private final Fields request;
+  private final List<ResultReader> results;
+  private final boolean cancelled;
+  private final boolean corrected;
+  private final boolean preliminary;
 
-  /** A segment, and the notes that follow it. */
-  private record Noted(Fields fields, List<String> notes) {}
+  ReportReader(Fields header, OrderSegments order) {
+    this.header = header;
+    this.order = order;
+    patient = order.patient().fields();
+    request = order.request().fields();
+    results = order.results().stream().map(ResultReader::new).toList();
+    String status = request.get(25);
+    cancelled = status.equals("X");
+    corrected =
+        List.of("X", "C", "M").contains(status)
+            || results.stream().anyMatch(ResultReader::corrects);
+    preliminary =
+        List.of("A", "M", "O", "N").contains(status)
+            || ResultReader.PRELIMINARY.contains(status)
+            || results.stream().anyMatch(ResultReader::isPreliminary);
+  }
 
-  private record Order(Noted patient, Optional<Fields> visit, Noted request, List<Noted> results) {}
-
-  private ReportReader() {}
-
-  static List<Report> read(List<Fields> segments, boolean isTest) throws Rejection {
-    List<Report> reports = new ArrayList<>();
-    for (Order order : ordersIn(segments)) {
-      reports.add(describe(order, isTest));
+  Received read() {
+    List<String> words = new ArrayList<>(List.of(patientLine(), title(), notes()));
+    List<Result> facts = new ArrayList<>();
+    Stage stage = corrected ? Stage.CORRECTED : preliminary ? Stage.PARTIAL : Stage.FINAL;
+    boolean hasGroups = results.stream().flatMap(ResultReader::shownGroup).distinct().count() > 1;
+    String taken = taken();
+    for (ResultReader result : results) {
+      facts.add(result.facts(stage));
+      words.add(result.words(taken, hasGroups));
     }
-    if (reports.isEmpty()) {
-      throw Rejection.error("it has no OBR segment");
+    if (cancelled || results.isEmpty()) {
+      facts.add(
+          new Result(
+              Result.Subject.NONE,
+              stage,
+              cancelled ? Effect.CANCELS_THE_ORDER : Effect.LEAVES_ALL,
+              false));
+      words.add("");
     }
-    return reports;
+    ZoneId zone = ZoneId.systemDefault();
+    long sent = Times.millisOf(header.get(7), "", zone).orElse(0);
+    long reported = Times.millisOf(request.get(22), header.get(7), zone).orElse(sent);
+    return new Received(
+        order.visit().map(it -> it.first(3).component(1).name()).orElse(""),
+        new Report.Facts(identity(), reported, sent, corrected, preliminary, facts),
+        oldKeys(),
+        words);
   }
 
-  private static List<Order> ordersIn(List<Fields> segments) throws Rejection {
-    List<Order> orders = new ArrayList<>();
-    Noted patient = null;
-    Order order = null;
-    Optional<Fields> visit = Optional.empty();
-    List<String> notes = new ArrayList<>();
-    for (Fields segment : segments) {
-      if (List.of("PID", "OBR", "OBX").contains(segment.name())) {
-        notes = new ArrayList<>();
-      }
-      switch (segment.name()) {
-        case "PID" -> {
-          patient = new Noted(segment, notes);
-          visit = Optional.empty();
-          order = null;
-        }
-        case "PV1" -> visit = Optional.of(segment);
-        case "OBR" -> {
-          if (patient == null) {
-            throw Rejection.error("it names no patient: a PID segment must come before OBR");
-          }
-          order = new Order(patient, visit, new Noted(segment, notes), new ArrayList<>());
-          orders.add(order);
-        }
-        case "OBX" -> {
-          if (order == null) {
-            throw Rejection.error("an OBX segment comes before its OBR");
-          }
-          order.results.add(new Noted(segment, notes));
-        }
-        case "NTE" -> notes.addAll(segment.whole(3));
-        default -> {}
-      }
-    }
-    return orders;
-  }
-
-  private static Report describe(Order order, boolean isTest) throws Rejection {
-    Fields patient = order.patient.fields;
-    Fields request = order.request.fields;
-    String name = joined(", ", patient.get(5), joined(" ", patient.get(5, 2), patient.get(5, 3)));
-    String number = patient.get(patient.get(3).isEmpty() ? 2 : 3);
-    if (name.isEmpty() && number.isEmpty()) {
-      throw Rejection.error("PID has neither the patient's number nor their name");
-    }
-    List<String> states = order.results.stream().map(it -> it.fields.get(11)).toList();
-    String state = request.get(25);
-    boolean cancelled = state.equals("X");
-    boolean corrected = cancelled || state.equals("C") || !Collections.disjoint(states, CORRECTED);
-    boolean preliminary =
-        state.equals("A")
-            || PRELIMINARY.contains(state)
-            || !Collections.disjoint(states, PRELIMINARY);
-
-    List<String> heading = new ArrayList<>();
-    heading.add(
-        joined(
-            " · ",
-            isTest ? "TEST MESSAGE" : "",
-            name,
-            number,
-            after("born ", time(patient.get(7)).replace(" 00:00", "")),
-            order.visit.map(it -> joined(" ", it.get(3), it.get(3, 2), it.get(3, 3))).orElse("")));
-    String orderNumber = request.get(request.get(3).isEmpty() ? 2 : 3);
-    heading.add(
-        joined(
-            " · ",
-            cancelled ? "CANCELLED" : corrected ? "CORRECTED" : preliminary ? "PRELIMINARY" : "",
-            request.label(4, 0),
-            after("taken ", time(request.get(7))),
-            after("order ", orderNumber)));
-    heading.addAll(notesOf(order.patient));
-    heading.addAll(notesOf(order.request));
-    Multiset<String> codes =
-        HashMultiset.create(Lists.transform(order.results, it -> codeOf(it.fields)));
-    return new Report(
-        order.visit.map(it -> it.get(3)).orElse(""),
-        orderNumber.isEmpty()
-            ? ""
-            : String.join("|", number.isEmpty() ? name : number, orderNumber, request.get(4)),
-        heading,
-        order.results.stream().flatMap(it -> linesOf(it, codes)).toList(),
-        corrected,
-        preliminary);
-  }
-
-  /** What a later result must share with this one to replace it. */
-  private static String codeOf(Fields result) {
-    return String.join(
-        "|",
-        result.get(3, result.get(3).isEmpty() ? 2 : 1),
-        result.get(4),
-        onlyConfirms(result) ? "U" : "");
-  }
-
-  private static boolean onlyConfirms(Fields result) {
-    return result.get(11).equals("U") && valueOf(result).equals(NO_VALUE);
-  }
-
-  private static Stream<Report.Line> linesOf(Noted noted, Multiset<String> codes) {
-    Fields result = noted.fields;
-    String state = result.get(11);
-    List<String> flags = eachRepeat(result, 8, repeat -> result.get(8, repeat, 1));
-    boolean critical =
-        !VOID.containsKey(state) && flags.stream().anyMatch(CRITICAL.asMatchPredicate());
-    String range = String.join(", ", result.whole(7));
-    String text =
-        joined(
-            " ",
-            VOID.getOrDefault(state, ""),
-            result.label(3, 0) + ":",
-            onlyConfirms(result) ? "now final, with the value sent before" : valueOf(result),
-            unitOf(result),
-            range.isEmpty() ? "" : "(range " + range + ")",
-            String.join(" ", flags),
-            critical ? "CRITICAL" : "",
-            state.equals("C") ? "corrected" : PRELIMINARY.contains(state) ? "preliminary" : "");
-    long analyte = Report.Line.analyteOf(codeOf(result), codes.count(codeOf(result)));
-    return Stream.concat(text.lines(), notesOf(noted).stream())
-        .map(line -> new Report.Line(analyte, critical, line));
-  }
-
-  private static String valueOf(Fields result) {
-    String value =
-        switch (result.get(2)) {
-          case "ED", "RP" -> "[a document, which is not shown here]";
-          case "CE", "CWE", "CNE" ->
-              String.join(", ", eachRepeat(result, 5, repeat -> result.label(5, repeat)));
-          case "SN" -> String.join(", ", eachRepeat(result, 5, repeat -> quantity(result, repeat)));
-          case "TX", "FT" -> String.join("\n", result.whole(5));
-          default -> String.join(" ~ ", result.whole(5));
-        };
-    return value.isBlank() ? NO_VALUE : value;
-  }
-
-  private static String quantity(Fields result, int repeat) {
+  static String nameIn(Fields patient) {
+    Value name = patient.first(5);
     return joined(
-        " ",
-        IntStream.rangeClosed(1, 4)
-            .mapToObj(part -> result.get(5, repeat, part))
-            .toArray(String[]::new));
+        ", ", name.component(1).name(), joined(" ", name.get(2), name.get(3), name.get(4)));
   }
 
-  private static String unitOf(Fields result) {
-    boolean isPower = result.get(6, 2).matches("-?\\d.*") && result.get(6, 3).isEmpty();
-    return isPower ? result.whole(6).getFirst() : result.get(6, result.get(6).isEmpty() ? 2 : 1);
+  static List<Value> numbersIn(Fields patient) {
+    return Stream.of(3, 2)
+        .flatMap(field -> patient.repeats(field).stream())
+        .filter(it -> !it.get(1).isEmpty())
+        .toList();
   }
 
-  private static List<String> eachRepeat(Fields segment, int field, IntFunction<String> words) {
-    return IntStream.range(0, segment.whole(field).size()).mapToObj(words).toList();
+  private boolean isTest() {
+    return List.of("T", "D").contains(header.get(11));
   }
 
-  private static List<String> notesOf(Noted noted) {
-    return noted.notes.stream().flatMap(String::lines).map(line -> "  Note: " + line).toList();
+  private String born() {
+    return Times.shown(patient.get(7)).replace(" 00:00", "");
   }
 
-  /** In the laboratory's own zone, which it seldom names. */
-  private static String time(String stamp) {
-    Matcher at = TIME.matcher(stamp);
-    return at.matches()
-        ? joined(
-            " ",
-            String.join("-", at.group(1), at.group(2), at.group(3)),
-            at.group(4) == null ? "" : at.group(4) + ":" + at.group(5),
-            Strings.nullToEmpty(at.group(6)))
-        : stamp;
+  private String taken() {
+    return Times.shown(request.get(7));
   }
 
-  private static String after(String label, String words) {
-    return words.isEmpty() ? "" : label + words;
+  private String patientLine() {
+    return joined(
+        DOT,
+        isTest() ? TEST : "",
+        nameIn(patient),
+        numbersIn(patient).stream().findFirst().map(it -> it.get(1)).orElse(""),
+        after("born ", born()),
+        order
+            .visit()
+            .map(it -> it.first(3))
+            .map(at -> joined(" ", at.component(1).name(), at.get(2), at.get(3)))
+            .orElse(""));
   }
 
-  private static String joined(String separator, String... parts) {
-    return Stream.of(parts).filter(part -> !part.isEmpty()).collect(Collectors.joining(separator));
+  private String title() {
+    String ended = Times.shown(request.get(8));
+    return joined(
+        DOT,
+        cancelled ? "CANCELLED" : corrected ? "CORRECTED" : preliminary ? "PRELIMINARY" : "",
+        joined(" ", Coded.of(request.first(4)).label(), after("of ", parent())),
+        after(TAKEN, joined(" to ", taken(), ended.equals(taken()) ? "" : ended)),
+        after("order ", firstOf(number(3).get(1), number(2).get(1))),
+        after("reported ", Times.shown(request.get(22))));
+  }
+
+  /** The result that this order follows up, such as the organism whose sensitivities it gives. */
+  private String parent() {
+    Value link = request.first(26);
+    Coded code = Coded.within(link.component(1));
+    if (link.text().isEmpty() || !link.get(3).isEmpty()) {
+      return link.get(3);
+    }
+    List<String> named =
+        order.earlier().stream()
+            .flatMap(it -> it.results().stream())
+            .map(ResultReader::new)
+            .filter(it -> it.is(code.names(), link.get(2)))
+            .map(ResultReader::value)
+            .distinct()
+            .toList();
+    return named.size() == 1
+        ? named.getFirst()
+        : joined(" ", code.label(), bracketed(after("group ", link.get(2))));
+  }
+
+  private String notes() {
+    return joined(
+        "\n",
+        joined("\n", specimens().distinct().map(it -> after("Specimen: ", it))),
+        order.patient().notesAsShown(),
+        order.request().notesAsShown());
+  }
+
+  private Stream<String> specimens() {
+    Stream<String> source =
+        request.first(15).components().stream().map(it -> Coded.within(it).labelOrWhole());
+    return Stream.concat(
+        Stream.of(joined(", ", source)), order.specimens().stream().map(this::describe));
+  }
+
+  /** Its type, method, site, description, reason for rejection, quality and condition. */
+  private String describe(Fields specimen) {
+    String at = Times.shown(specimen.first(17).component(1).subcomponents().getFirst().text());
+    Stream<String> parts =
+        Stream.of(4, 5, 7, 8, 9, 10, 14, 21, 22, 24)
+            .flatMap(
+                field ->
+                    specimen.repeats(field).stream()
+                        .map(it -> field == 14 ? it.text() : Coded.of(it).inFull()));
+    return joined(", ", joined(", ", parts), at.equals(taken()) ? "" : after(TAKEN, at));
+  }
+
+  /** Either OBR or ORC may carry it. */
+  private Value number(int field) {
+    return order.control().filter(_ -> request.get(field).isEmpty()).orElse(request).first(field);
+  }
+
+  private Order identity() {
+    Value link = request.first(26);
+    String name = nameIn(patient);
+    return new Order(
+        isTest(),
+        numbersIn(patient).stream()
+            .map(it -> Names.of(it.get(1), it.component(4).name()))
+            .reduce(Names.NONE, Names::and),
+        Names.of(name.isEmpty() ? "" : name + DOT + born()),
+        Names.of(number(3).get(1), number(3).get(2)),
+        Names.of(number(2).get(1), number(2).get(2)),
+        Coded.of(request.first(4)).names(),
+        Names.of(
+            firstOf(joined("|", Coded.within(link.component(1)).code(), link.get(2)), link.text())),
+        Names.of(taken()),
+        order.specimens().stream()
+            .flatMap(it -> it.first(2).components().stream())
+            .map(it -> Names.of(it.text()))
+            .reduce(Names.of(request.first(15).text()), Names::and));
+  }
+
+  private List<String> oldKeys() {
+    Stream<String> patients =
+        Stream.concat(numbersIn(patient).stream().map(it -> it.get(1)), Stream.of(nameIn(patient)));
+    String test = request.first(4).component(1).subcomponents().getFirst().text();
+    return patients
+        .limit(Names.MOST)
+        .flatMap(
+            who ->
+                Stream.of(number(3).get(1), number(2).get(1))
+                    .filter(it -> !it.isEmpty())
+                    .map(it -> String.join("|", who, it, test)))
+        .distinct()
+        .toList();
   }
 }

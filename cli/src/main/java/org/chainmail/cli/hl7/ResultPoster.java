@@ -1,199 +1,129 @@
 package org.chainmail.cli.hl7;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.chainmail.cli.hl7.Names.hashOf;
 
-import com.google.common.base.Joiner;
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
-import java.time.Duration;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.chainmail.cli.hl7.Postings.Posting;
-import org.chainmail.cli.hl7.Postings.Use;
-import org.chainmail.client.Conversation;
-import org.chainmail.client.Device;
-import org.chainmail.client.Item;
-import org.chainmail.client.Message;
-import org.chainmail.client.Outcome;
-import org.chainmail.client.Refusal;
+import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Chat.Fate;
+import org.chainmail.cli.hl7.Ledger.Use;
 import org.chainmail.client.SendId;
-import org.chainmail.client.SendOptions;
-import org.chainmail.client.content.Content;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 
-/**
- * Posts reports, each once, through any repeat or crash: every send's id derives from the message's
- * control id. Thread-safe.
- */
+/** Posts the reports of HL7 messages, each once, through any repeat or crash. Thread-safe. */
 public final class ResultPoster {
-  /** A result is still wanted after an outage. */
-  private static final SendOptions OPTIONS =
-      SendOptions.DEFAULT.asFeed().withExpiry(Duration.ofHours(12));
-
   public interface Routes {
-    Conversation to(String ward) throws Rejection, InterruptedException;
+    Chat.Ward to(String ward) throws Rejection, InterruptedException;
   }
 
-  /** A message that a report is to replace, and its lines. */
-  private record Earlier(Message message, List<Report.Line> lines) {}
-
-  private final Device device;
+  private final Chat chat;
   private final Routes routes;
-  private final UnaryOperator<Conversation> newestPart;
-  private final Duration patience;
-  private final Postings postings;
+  private final Charset usualEncoding;
   private final Striped<Lock> locks = Striped.lock(256);
 
-  public ResultPoster(
-      Device device, Routes routes, UnaryOperator<Conversation> newestPart, Duration patience) {
-    this.device = device;
+  public ResultPoster(Chat chat, Routes routes, Charset usualEncoding) {
+    this.chat = chat;
     this.routes = routes;
-    this.newestPart = newestPart;
-    this.patience = patience;
-    postings = new Postings(device);
+    this.usualEncoding = usualEncoding;
   }
 
   /** Returns once all are saved. Gives false if they had been before. */
-  public boolean post(Hl7Message message, List<Report> reports)
-      throws Rejection, InterruptedException {
+  public boolean post(Hl7Message message) throws Rejection, InterruptedException {
+    List<Received> reports = message.reports(usualEncoding);
     Hash control = hashOf(message.sender(), message.controlId());
-    List<Hash> orders = reports.stream().map(it -> hashOf(message.sender(), it.order())).toList();
-    Iterable<Lock> held = locks.bulkGet(Iterables.concat(orders, List.of(control)));
+    Stream<Long> patients =
+        reports.stream().flatMap(it -> it.facts().order().patientKeys().stream());
+    Iterable<Lock> held =
+        locks.bulkGet(Stream.concat(patients, Stream.of(control)).distinct().toList());
     held.forEach(Lock::lock);
     try {
-      Hash results = hashOf(reports.stream().map(Report::text).toArray());
-      Use use = postings.useOf(control).orElse(new Use(results, false));
-      if (!use.results().equals(results)) {
-        throw Rejection.error("its control id was used for other results, so these are not posted");
-      }
-      if (use.accepted()) {
-        return false;
-      }
-      List<Conversation> wards = new ArrayList<>();
-      for (Report report : reports) {
-        var _ = contentOf(report);
-        wards.add(routes.to(report.ward()));
-      }
-      postings.note(control, use);
-      for (int i = 0; i < reports.size(); i++) {
-        post(reports.get(i), wards.get(i), orders.get(i), hashOf(control, i));
-      }
-      postings.note(control, new Use(results, true));
-      return true;
+      return post(new Ledger(chat, message.sender()), control, reports);
     } finally {
       held.forEach(Lock::unlock);
     }
   }
 
-  private void post(Report report, Conversation ward, Hash order, Hash cause)
+  private boolean post(Ledger ledger, Hash control, List<Received> all)
       throws Rejection, InterruptedException {
-    Hash replacing = hashOf(cause, "replaces");
-    Predicate<Posting> isOwn = it -> it.cause().equals(cause) || it.cause().equals(replacing);
-    List<Posting> all = report.order().isEmpty() ? List.of() : postings.of(order);
-    if (all.stream().dropWhile(isOwn.negate()).filter(isOwn.negate()).anyMatch(Posting::replaces)) {
-      return; // It is tried again after its own correction, which must stay the last word.
+    Hash results = hashOf(all.stream().map(Received::text).toArray());
+    OldPostings old = new OldPostings(ledger);
+    Use use = ledger.useOf(control).orElse(new Use(results, false, false));
+    if (!use.results().equals(results)
+        && !(use.isOld() && (!use.accepted() || old.showAll(control, all)))) {
+      throw Rejection.error("its control id was used for other results, so these are not posted");
     }
-    List<Posting> before = all.stream().takeWhile(isOwn.negate()).toList();
-    Optional<Earlier> earlier = replacedBy(report, before);
-    Report whole = earlier.map(it -> report.keeping(it.lines)).orElse(report);
-    whole = before.stream().anyMatch(it -> it.outranks(report)) ? whole.afterItsFinal() : whole;
-    Content content = contentOf(whole);
-    content = report.critical() ? content.asUrgent() : content;
-    if (earlier.isPresent()) {
-      Message original = earlier.get().message;
-      Conversation there = newestPart.apply(device.conversation(original.conversation()));
-      boolean hasMoved = !there.equals(newestPart.apply(ward));
-      if (!hasMoved || await(there.summary()).members().containsKey(device.user())) {
-        postings.add(order, new Posting(replacing, true, report.preliminary(), whole.lines()));
-        save(content.correcting(original), there, replacing);
-      }
-      if (!hasMoved) {
-        return;
+    if (use.accepted()) {
+      return false;
+    }
+    List<Report> reports = new ArrayList<>();
+    for (Received received : all) {
+      requireFit(received.text());
+      old.importOrderOf(received);
+      reports.add(file(ledger, hashOf(control, results), reports.size(), received.facts()));
+    }
+    List<Delivery> deliveries = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      Chat.Ward ward = routes.to(all.get(i).ward());
+      if (!use.isOld() || !old.wardsShowing(control, i, all.get(i)).contains(ward.id())) {
+        deliveries.add(new Delivery(ledger, reports.get(i), all.get(i).words(), ward));
       }
     }
-    postings.add(
-        order, new Posting(cause, report.corrected(), report.preliminary(), whole.lines()));
-    save(content, newestPart.apply(ward), cause);
+    ledger.note(control, new Use(results, false, use.isOld()));
+    run(deliveries);
+    ledger.note(control, new Use(results, true, false));
+    return true;
   }
 
-  /** A corrected report replaces any other, and every report replaces a preliminary one. */
-  private Optional<Earlier> replacedBy(Report report, List<Posting> before)
-      throws Rejection, InterruptedException {
-    List<Posting> likeliestFirst =
-        before.reversed().stream()
-            .sorted(Comparator.comparing(it -> !it.sharesAResultWith(report)))
-            .toList();
-    for (Posting posting : likeliestFirst) {
-      if (!report.corrected() && !posting.preliminary()) {
-        break;
-      }
-      Optional<Outcome> outcome = await(device.outcome(idFor(posting.cause())));
-      if (outcome.orElse(null) instanceof Outcome.Saved saved) {
-        Conversation part = device.conversation(saved.receipt().conversation());
-        return Item.messagesIn(await(part.from(saved.index(), 1))).stream()
-            .filter(message -> message.hash().equals(saved.hash()))
-            .findAny()
-            .flatMap(it -> it.content().map(was -> new Earlier(it, posting.linesIn(was.text()))));
-      }
-      if (outcome.isPresent()) {
-        throw Rejection.refusal("the result that it replaces is not saved yet. Send it again");
-      }
+  /** Even if it is then refused, so that its place among the order's reports is known. */
+  private static Report file(Ledger ledger, Hash message, int number, Report.Facts facts) {
+    Hash id = hashOf(message, number);
+    Optional<Report> known = ledger.report(id);
+    if (known.isPresent()) {
+      return known.get();
     }
-    return Optional.empty();
+    int last = ledger.relatedTo(facts.order()).stream().mapToInt(Report::arrival).max().orElse(0);
+    Report report = new Report(id, message, last + 1, facts);
+    ledger.file(report);
+    return report;
   }
 
-  private void save(Content content, Conversation conversation, Hash cause)
-      throws Rejection, InterruptedException {
-    SendId id = idFor(cause);
-    if (await(device.outcome(id)).orElse(null) instanceof Outcome.Saved) {
-      return;
+  /** An error may never be mended, so it keeps back no other order. */
+  private static void run(List<Delivery> deliveries) throws Rejection, InterruptedException {
+    List<Rejection> rejections = new ArrayList<>();
+    for (Delivery delivery : deliveries) {
+      try {
+        delivery.run();
+      } catch (Rejection e) {
+        if (!e.isError()) {
+          throw e;
+        }
+        rejections.add(e);
+      }
     }
-    switch (content.sendTo(conversation, OPTIONS.withId(id)).await(patience)) {
-      case Outcome.Saved _ -> {}
-      case Outcome.Refused(Refusal why) ->
-          throw Rejection.error("it was not posted, because " + why.explanation());
-      case Outcome.Pending _ ->
-          throw Rejection.refusal("it has no receipt yet. Send it again, with the same control id");
+    if (!rejections.isEmpty()) {
+      throw rejections.getFirst();
+    }
+  }
+
+  static void requireFit(String text) throws Rejection {
+    if (!Draft.fits(text)) {
+      throw Rejection.error("a report has over %d KiB of text".formatted(Limits.TEXT_BYTES >> 10));
     }
   }
 
   /** An id that has failed stays so. Of unknown fate, a result had better come twice than never. */
-  private SendId idFor(Hash cause) throws Rejection, InterruptedException {
+  static SendId idFor(Chat chat, Hash cause) throws Rejection, InterruptedException {
     for (int failures = 0; ; failures++) {
       SendId id = SendId.startOf(hashOf(cause, failures).bytes());
-      Outcome outcome = await(device.outcome(id)).orElse(Outcome.PENDING);
-      if (!(outcome instanceof Outcome.Refused || outcome.equals(Outcome.UNKNOWN))) {
+      Fate fate = chat.fateOf(id);
+      if (fate != Fate.Unsaved.REFUSED && fate != Fate.Unsaved.UNKNOWN) {
         return id;
       }
     }
-  }
-
-  private static Content contentOf(Report report) throws Rejection {
-    if (report.text().getBytes(UTF_8).length > Limits.TEXT_BYTES) {
-      throw Rejection.error("a report has over %d KiB of text".formatted(Limits.TEXT_BYTES >> 10));
-    }
-    return Content.of(report.text());
-  }
-
-  private <T> T await(CompletableFuture<T> work) throws Rejection, InterruptedException {
-    try {
-      return work.get(patience.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException _) {
-      throw Rejection.refusal("the chat service is not answering. Send it again");
-    }
-  }
-
-  private static Hash hashOf(Object... parts) {
-    return Hash.digest(Joiner.on('\r').join(parts).getBytes(UTF_8));
   }
 }

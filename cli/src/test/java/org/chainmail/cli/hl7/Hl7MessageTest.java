@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class Hl7MessageTest {
   private static final String MSH =
@@ -21,7 +22,7 @@ class Hl7MessageTest {
 
   @Test
   void eachOrderOfEachPatientIsAReportOfItsOwn() throws Rejection {
-    List<Report> reports =
+    List<Received> reports =
         read(
             MSH
                 + PID
@@ -32,7 +33,7 @@ class Hl7MessageTest {
                 + "PID|2||H124||Lind^Bo\rOBR|1|P9||CRP\rOBX|1|NM|CRP||4|mg/L|||||P\r");
 
     assertThat(reports)
-        .map(Report::text)
+        .map(Received::text)
         .containsExactly(
             """
             Okafor, Ada · H123 · born 1961-04-02 · 7N 12 B
@@ -42,8 +43,8 @@ class Hl7MessageTest {
             Sodium: 131 mmol/L (range 135-145) L\
             """,
             "Lind, Bo · H124\nPRELIMINARY · CRP · order P9\nCRP: 4 mg/L preliminary");
-    assertThat(reports).map(Report::ward).containsExactly("7N", "");
-    assertThat(reports).map(Report::critical).containsExactly(true, false);
+    assertThat(reports).map(Received::ward).containsExactly("7N", "");
+    assertThat(reports).map(Received::critical).containsExactly(true, false);
   }
 
   @ParameterizedTest
@@ -65,44 +66,96 @@ class Hl7MessageTest {
           NM|X||6.4|||HH|||X => NOT OBTAINED, X: 6.4 HH
           NM|X||2.1|||L~LL^Critical low^HL70078 => X: 2.1 L LL CRITICAL
           NM|X||6.4|||HH|||W => WITHDRAWN, X: 6.4 HH
+          CWE|X||^^^NMEN^Neisseria meningitidis^L => X: Neisseria meningitidis
+          CWE|X||^^^^^^^^Candida auris => X: Candida auris
+          CWE|X||1^Detected^L^^^^^^Detected, weakly => X: Detected (Detected, weakly)
+          CE|X||^cocci & rods => X: cocci & rods
+          CE|X||ECO^E. coli >10^5 CFU/mL => X: ECO^E. coli >10^5 CFU/mL
+          NM|^^^LI^Lithium^L||4.1|^^^mmol/L||^^^HH => Lithium: 4.1 mmol/L HH CRITICAL
+          NM|X||4.1|||7^Critical high^L => X: 4.1 Critical high CRITICAL
+          NM|X||4.1|||H,HH => X: 4.1 H,HH CRITICAL
+          NM|X||3|130^mmol/L^L||L => X: 3 mmol/L L
+          NM|X||3|130 => X: 3 (unit 130)
+          NM|X||3|U7^mmol/L^L => X: 3 mmol/L (U7)
+          NM|X||3|10^3/uL^L => X: 3 10^3/uL
+          NM|X||3|10^9/L^10^9/L^UCUM => X: 3 10^9/L
+          NM|X||3|10*9/L^10\\S\\9/L^UCUM => X: 3 10*9/L
+          NM|X||58|mL/min/1.73m^2 => X: 58 mL/min/1.73m^2
+          NM|X||5|\\XC2B5\\g => X: 5 µg
+          NM|X||5|\\XB5\\g => X: 5 \\XB5\\g
+          FT|X||\\.in+4\\\\.ti-4\\1.\\.sk1\\No mass => X: 1. No mass
+          ST|X||C:\\E\\N\\E\\x => X: C:\\N\\x
+          NM|X||5||||||Q => X: 5 (status Q)
+          NM|X||2.1|||LL|||F|||202701081200 => X: 2.1 LL CRITICAL (taken 2027-01-08 12:00)
           """)
   void noValueChangesItsMeaning(String fields, String words) throws Rejection {
-    List<Report.Line> lines = read(MSH + PID + OBR + "OBX|1|" + fields).getFirst().lines();
+    List<String> results = read(MSH + PID + OBR + "OBX|1|" + fields).getFirst().results();
 
-    assertThat(String.join(" / ", Lists.transform(lines, Report.Line::text))).isEqualTo(words);
+    assertThat(String.join("\n", results).replace("\n", " / ")).isEqualTo(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DNA:\nPOS|||AA|||F",
+        "DNA:\rADD|\\.br\\POS|||AA|||F",
+        "DNA:\\.b\rADD|r\\POS|\rADD|||AA|||F"
+      })
+  void aValueThatGoesOnInAnotherLineKeepsItsEndAndItsFlag(String rest) throws Rejection {
+    Received report = read(MSH + PID + OBR + "OBX|1|FT|X||" + rest).getFirst();
+
+    assertThat(report.results()).containsExactly("X: DNA:\nPOS AA CRITICAL");
+    assertThat(report.critical()).isTrue();
   }
 
   @Test
-  void aCorrectionOfOneOfTwoResultsWithOneCodeHidesNeither() throws Rejection {
-    Report first = order("OBX|1|NM|G||5.0\rOBX|2|NM|G||25.0|||HH");
-    Report second = order("OBX|1|NM|G||5.5||||||C").keeping(first.lines());
+  void theSpecimenTheOrganismAndWhatIsSaidOfThePatientAreShown() throws Rejection {
+    List<Received> reports =
+        read(
+            "\ufeff"
+                + MSH
+                + PID
+                + "OBX|1|NM|^Weight||71|kg\rPV1|1|I|A&E\rORC|RE||B7\rNTE|1||Phoned\r"
+                + "OBR|1|||BC^Culture\rOBX|1|CE|ORG|1|^Klebsiella\rOBX|2|CE|ORG|2|^E. coli\rSPM|1|||^CSF\r"
+                + "OBR|2||B7|^Sensitivities"
+                + "|".repeat(22)
+                + "ORG^2\rOBX|1|ST|^Meropenem||S\r");
 
-    assertThat(second.text()).containsSubsequence("G: 5.5", "ASK THE LAB", "G: 25.0 HH CRITICAL");
-    assertThat(order("OBX|1|NM|K||4||||||C").keeping(second.lines()).text())
-        .containsSubsequence("K: 4", "ASK THE LAB", "G: 5.5", "G: 25.0");
-    assertThat(order("OBX|1|NM|G||5.5||||||C\rOBX|2|NM|G||6").keeping(first.lines()).text())
-        .doesNotContain("25.0");
+    assertThat(reports.getFirst().text())
+        .containsSubsequence(
+            "order B7", "Specimen: CSF", "Phoned", "Weight: 71 kg", "E. coli (group 2)");
+    assertThat(reports.getLast().text()).contains("Sensitivities of E. coli").doesNotContain("CSF");
+    assertThat(reports).map(Received::ward).containsOnly("A&E");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "~ISO IR87, ISO-2022-JP, 万",
+    "BIG-5, Big5, 四",
+    "GB 18030-2000, GB18030, 万",
+    "KS X 1001, EUC-KR, 만",
+    "ISO IR6, US-ASCII, k"
+  })
+  void theStandardsOwnNamesOfEncodingsAreKnown(String named, Charset charset, String unit)
+      throws Rejection {
+    String message =
+        MSH.strip() + "||||||" + named + "\r" + PID + OBR + "OBX|1|NM|X||0.9|" + unit + "/uL||LL";
+    String fromAJapaneseName = named.contains("IR87") ? message.replace("LARK", "万田") : message;
+
+    assertThat(
+            new Hl7Message(fromAJapaneseName.getBytes(charset)).reports(UTF_8).getFirst().results())
+        .containsExactly("X: 0.9 " + unit + "/uL LL CRITICAL");
   }
 
   @Test
-  void aResultThatIsOnlyMadeFinalKeepsItsValue() throws Rejection {
-    Report first = order("OBX|1|NM|K||6.9|||HH|||P");
+  void neitherOfTwoTimesInTheHourThatComesTwiceIsTheLater() {
+    ZoneId london = ZoneId.of("Europe/London");
 
-    assertThat(order("OBX|1|NM|K||||||||U").keeping(first.lines()).text())
-        .containsSubsequence("K: now final", "K: 6.9 HH CRITICAL");
-  }
-
-  @Test
-  void aFinalReportOutranksOnlyAPreliminaryOneOfTheSameResult() throws Rejection {
-    var posted = new Postings.Posting(Hash.ZERO, false, false, order("OBX|1|NM|K||4").lines());
-
-    assertThat(posted.outranks(order("OBX|1|NM|K||6.9||||||P"))).isTrue();
-    assertThat(posted.outranks(order("OBX|1|NM|NA||131||||||P"))).isFalse();
-    assertThat(posted.outranks(order("OBX|1|NM|K||6.9||||||C"))).isFalse();
-  }
-
-  private static Report order(String results) throws Rejection {
-    return read(MSH + PID + OBR + results).getFirst();
+    assertThat(Times.millisOf("202710310150", "", london))
+        .isPresent()
+        .isEqualTo(Times.millisOf("202710310110", "", london));
+    assertThat(Times.millisOf("202710310150+0100", "", london).orElseThrow())
+        .isLessThan(Times.millisOf("202710310110", "202710310111+0000", london).orElseThrow());
   }
 
   @Test
@@ -119,7 +172,7 @@ class Hl7MessageTest {
     String message = (MSH + PID + OBR + "OBX|1|NM|X^K||5").replace("|P|", "|T|");
 
     assertThat(read(message.replace('|', '!').replace('^', '@').replace("\r", "\r\n")))
-        .map(Report::text)
+        .map(Received::text)
         .singleElement()
         .asString()
         .startsWith("TEST MESSAGE · Okafor, Ada")
@@ -141,9 +194,13 @@ class Hl7MessageTest {
             "MSA|AE|77|it names no patient",
             MSH + PID + OBR + PID + "OBX|1|NM|K||6.4",
             "MSA|AE|77|an OBX segment comes before its OBR",
-            MSH + PID + OBR + "OBX|1|TX|K||there is\nno fracture",
+            MSH + PID + OBR + "OBX|1|NM|K||\u001b$BK|\u001b(B",
+            "MSA|AE|77|it switches to an encoding",
+            MSH + PID + OBR + "OBX|1|TX|K||No blasts\rADD\rDSC|7",
+            "MSA|AE|77|it is only a part",
+            MSH + PID + OBR + "OBX|1|TX|K||DNA:\rPOS|||AA",
             "MSA|AE|77|line 5 is not one of its segments",
-            MSH + PID + OBR + "OBX|1|TX|K||see below\nINR: 8.1",
+            (MSH + PID + OBR).replace('\r', '\n') + "OBX|1|TX|K||see below\nINR: 8.1",
             "MSA|AE|77|line 5 is not one of its segments")
         .forEach(
             (message, answer) -> assertThat(answerTo(message.getBytes(UTF_8))).contains(answer));
@@ -163,7 +220,7 @@ class Hl7MessageTest {
     }
   }
 
-  private static List<Report> read(String message) throws Rejection {
+  private static List<Received> read(String message) throws Rejection {
     return new Hl7Message(message.getBytes(UTF_8)).reports(UTF_8);
   }
 

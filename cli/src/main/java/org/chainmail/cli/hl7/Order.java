@@ -1,0 +1,101 @@
+package org.chainmail.cli.hl7;
+
+import static org.chainmail.cli.hl7.Names.Agreement.DIFFERENT;
+import static org.chainmail.cli.hl7.Names.Agreement.SAME;
+import static org.chainmail.cli.hl7.Names.Agreement.UNKNOWN;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Names.Agreement;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+
+/**
+ * All that tells one of a sender's orders from another.
+ *
+ * @param person the patient's name and birth, which may outlast their number
+ * @param parent the result that it follows up, such as an organism
+ */
+record Order(
+    boolean isTest,
+    Names patient,
+    Names person,
+    Names filler,
+    Names placer,
+    Names test,
+    Names parent,
+    Names taken,
+    Names specimen) {
+
+  Agreement with(Order other) {
+    Agreement who = patientWith(other);
+    Agreement numbers = numbersWith(other);
+    Agreement what = test.withOptional(other.test);
+    Agreement ofWhat = parent.withOptional(other.parent);
+    List<Agreement> all = List.of(who, numbers, what, ofWhat);
+    if (isTest != other.isTest || all.contains(DIFFERENT)) {
+      return DIFFERENT;
+    }
+    return all.contains(UNKNOWN) ? UNKNOWN : SAME;
+  }
+
+  private Agreement patientWith(Order other) {
+    Agreement numbers = patient.with(other.patient);
+    if (numbers == SAME || person.with(other.person) != SAME) {
+      return numbers == SAME ? SAME : DIFFERENT;
+    }
+    return patient.isEmpty() && other.patient.isEmpty() ? SAME : UNKNOWN;
+  }
+
+  /** A standing order has one placer's number for all its samples. */
+  private Agreement numbersWith(Order other) {
+    boolean isOtherSample =
+        taken.with(other.taken) == DIFFERENT || specimen.with(other.specimen) == DIFFERENT;
+    return switch (filler.with(other.filler)) {
+      case SAME -> isOtherSample ? UNKNOWN : SAME;
+      case UNKNOWN -> isOtherSample ? DIFFERENT : placer.with(other.placer);
+      case DIFFERENT -> DIFFERENT;
+    };
+  }
+
+  List<Long> patientKeys() {
+    return valuesOf(patient, person).toList();
+  }
+
+  /** Its reports are filed under each, so that one which shares any is found. */
+  List<String> keys() {
+    List<Object> numbers =
+        Stream.<Object>concat(
+                valuesOf(filler, placer),
+                valuesOf(taken).flatMap(at -> valuesOf(test).map(it -> it + "@" + at)))
+            .toList();
+    return patientKeys().stream()
+        .flatMap(who -> numbers.stream().map(it -> who + "/" + it))
+        .toList();
+  }
+
+  private static Stream<Long> valuesOf(Names... names) {
+    return Stream.of(names).flatMap(it -> it.all().stream()).map(Names.Name::value).distinct();
+  }
+
+  static Order read(Decoder in) {
+    boolean isTest = in.bool();
+    var names = in.list(Names::read).iterator();
+    return new Order(
+        isTest,
+        names.next(),
+        names.next(),
+        names.next(),
+        names.next(),
+        names.next(),
+        names.next(),
+        names.next(),
+        names.next());
+  }
+
+  void write(Encoder out) {
+    out.bool(isTest)
+        .list(
+            List.of(patient, person, filler, placer, test, parent, taken, specimen), Names::write);
+  }
+}

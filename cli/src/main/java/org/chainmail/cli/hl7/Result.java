@@ -1,0 +1,54 @@
+package org.chainmail.cli.hl7;
+
+import java.util.List;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+
+/** What is known of one result without its words. */
+record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
+  /** Each can replace those before it. */
+  enum Stage {
+    AWAITED,
+    PRELIMINARY,
+    /** Final, in a report that is not. */
+    PARTIAL,
+    FINAL,
+    CORRECTED
+  }
+
+  enum Effect {
+    GIVES_A_VALUE,
+    VOIDS,
+    /** It makes an earlier value final, or stands for a report that has no results. */
+    LEAVES_ALL,
+    CANCELS_THE_ORDER
+  }
+
+  /**
+   * What was measured.
+   *
+   * @param group OBX-4
+   * @param oldCode what release 0.5.0 knew it by
+   * @param hasSuffix whether its code has a second part, which that release did not see
+   */
+  record Subject(Names code, Names group, Names taken, long oldCode, boolean hasSuffix) {
+    static final Subject NONE = new Subject(Names.NONE, Names.NONE, Names.NONE, 0, false);
+  }
+
+  static Result read(Decoder in) {
+    return new Result(
+        new Subject(Names.read(in), Names.read(in), Names.read(in), in.u64(), in.bool()),
+        in.choice(List.of(Stage.values())),
+        in.choice(List.of(Effect.values())),
+        in.bool());
+  }
+
+  void write(Encoder out) {
+    List.of(subject.code, subject.group, subject.taken).forEach(it -> it.write(out));
+    out.u64(subject.oldCode)
+        .bool(subject.hasSuffix)
+        .u8(List.of(Stage.values()).indexOf(stage))
+        .u8(List.of(Effect.values()).indexOf(effect))
+        .bool(critical);
+  }
+}

@@ -1,0 +1,163 @@
+package org.chainmail.cli.hl7;
+
+import static org.chainmail.cli.hl7.Phrases.after;
+import static org.chainmail.cli.hl7.Phrases.bracketed;
+import static org.chainmail.cli.hl7.Phrases.firstOf;
+import static org.chainmail.cli.hl7.Phrases.joined;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Fields.Value;
+import org.chainmail.cli.hl7.Result.Effect;
+import org.chainmail.cli.hl7.Result.Stage;
+
+/** Reads one OBX and its notes. */
+final class ResultReader {
+  static final Set<String> PRELIMINARY = Set.of("P", "R", "S", "I");
+
+  /** HL7's panic and off-scale flags, and the usual local ones. */
+  private static final Pattern CRITICAL =
+      Pattern.compile("(?i)HH|LL|AA|<|>|C|C[HL]|P[HL]|CRIT.*|PANIC.*");
+
+  private static final Pattern BETWEEN_FLAGS = Pattern.compile("[,;&]\\s*|(?<=^\\w{1,2}) ");
+  private static final Pattern STATUS = Pattern.compile("(?m) (corrected|preliminary)$");
+  private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
+  private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
+  private static final Set<String> PROSE = Set.of("TX", "FT");
+  private static final Map<String, String> VOID =
+      Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
+  private static final String NO_VALUE = "no value";
+
+  private final OrderSegments.Noted noted;
+  private final Fields result;
+  private final String status;
+
+  ResultReader(OrderSegments.Noted noted) {
+    this.noted = noted;
+    result = noted.fields();
+    status = result.get(11);
+  }
+
+  static String withoutStatus(String words) {
+    return STATUS.matcher(words).replaceAll("");
+  }
+
+  boolean corrects() {
+    return CORRECTED.contains(status);
+  }
+
+  boolean isPreliminary() {
+    return PRELIMINARY.contains(status);
+  }
+
+  boolean is(Names code, String group) {
+    return Coded.of(result.first(3)).names().with(code) == Names.Agreement.SAME
+        && group().equals(group);
+  }
+
+  /** It ties a sensitivity to its organism. In prose it only numbers the lines. */
+  Stream<String> shownGroup() {
+    return Stream.of(group()).filter(it -> !it.isEmpty() && !PROSE.contains(result.get(2)));
+  }
+
+  /** A result that has no stage of its own has its report's. */
+  Result facts(Stage reports) {
+    Stage stage =
+        status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
+    Effect effect =
+        onlyConfirms()
+            ? Effect.LEAVES_ALL
+            : VOID.containsKey(status) ? Effect.VOIDS : Effect.GIVES_A_VALUE;
+    Names code = Coded.of(result.first(3)).names();
+    List<Value> oldCode =
+        result.first(3).component(result.get(3).isEmpty() ? 2 : 1).subcomponents();
+    return new Result(
+        new Result.Subject(
+            code.isEmpty() ? Names.of("unnamed") : code,
+            Names.of(group()),
+            Names.of(taken()),
+            OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
+            oldCode.size() > 1),
+        stage,
+        effect,
+        isCritical());
+  }
+
+  String words(String ordersTime, boolean withGroup) {
+    String line =
+        joined(
+            " ",
+            VOID.getOrDefault(status, ""),
+            firstOf(Coded.of(result.first(3)).label(), "Unnamed result") + ":",
+            onlyConfirms() ? "now final, with the value sent before" : value(),
+            Coded.of(result.first(6)).asUnit(),
+            bracketed(after("range ", String.join(", ", result.whole(7)))),
+            joined(
+                " ",
+                flags().map(it -> firstOf(it.code().matches("\\d*") ? it.label() : "", it.code()))),
+            isCritical() ? "CRITICAL" : "",
+            bracketed(
+                joined(
+                    ", ",
+                    taken().equals(ordersTime) ? "" : after(ReportReader.TAKEN, taken()),
+                    joined(", ", coded(20).map(Coded::label)),
+                    withGroup ? after("group ", group()) : "")),
+            statusInWords());
+    return joined("\n", line, noted.notesAsShown());
+  }
+
+  String value() {
+    String value =
+        switch (result.get(2)) {
+          case "ED", "RP" -> "[a document, which is not shown here]";
+          case "CE", "CWE", "CNE", "CF" -> joined(", ", coded(5).map(Coded::inFull));
+          case "SN" ->
+              joined(
+                  ", ",
+                  result.repeats(5).stream()
+                      .map(it -> joined(" ", it.components().stream().map(Value::text))));
+          default -> String.join(PROSE.contains(result.get(2)) ? "\n" : " ~ ", result.whole(5));
+        };
+    return value.isBlank() ? NO_VALUE : value;
+  }
+
+  private String statusInWords() {
+    if (PLAIN.contains(status) || VOID.containsKey(status)) {
+      return "";
+    }
+    return status.equals("C")
+        ? "corrected"
+        : isPreliminary() ? "preliminary" : "(status " + status + ")";
+  }
+
+  private boolean onlyConfirms() {
+    return List.of("U", "V").contains(status) && value().equals(NO_VALUE);
+  }
+
+  private boolean isCritical() {
+    return !VOID.containsKey(status)
+        && flags()
+            .flatMap(Coded::codesAndWords)
+            .flatMap(BETWEEN_FLAGS::splitAsStream)
+            .anyMatch(CRITICAL.asMatchPredicate());
+  }
+
+  private Stream<Coded> flags() {
+    return coded(8);
+  }
+
+  private Stream<Coded> coded(int field) {
+    return result.repeats(field).stream().map(Coded::of);
+  }
+
+  private String group() {
+    return result.first(4).text();
+  }
+
+  private String taken() {
+    return Times.shown(result.get(14));
+  }
+}

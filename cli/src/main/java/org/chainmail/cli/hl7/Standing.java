@@ -1,0 +1,271 @@
+package org.chainmail.cli.hl7;
+
+import static org.chainmail.cli.hl7.Names.Agreement.DIFFERENT;
+import static org.chainmail.cli.hl7.Names.Agreement.SAME;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.chainmail.cli.hl7.Names.Agreement;
+import org.chainmail.cli.hl7.Result.Effect;
+import org.chainmail.cli.hl7.Result.Stage;
+import org.chainmail.cli.hl7.Result.Subject;
+import org.chainmail.protocol.Hash;
+
+/**
+ * Which results of some reports stand. It depends on the reports alone, and on their order of
+ * arrival only where they have the same times and status.
+ */
+final class Standing {
+  /** A result can only be replaced by a later one, so the last always stands. */
+  private static final Comparator<Entry> OLDEST_FIRST =
+      Comparator.comparing(Entry::report, Report.BY_TIME)
+          .thenComparing(it -> it.result.stage())
+          .thenComparing(Entry::report, Report.OLDEST_FIRST);
+
+  /** What a result does to an earlier one. */
+  private enum Bearing {
+    NONE,
+    REPLACES,
+    /** It would replace it, if it is of the same thing. */
+    MAY_BE_MEANT,
+    /** It replaces some of several, and does not say which. */
+    IS_ONE_OF_SEVERAL,
+    /** Its status gives it no right to replace it, and yet it differs. */
+    CONTRADICTS
+  }
+
+  private record Twins(Hash message, Order order, Subject subject) {}
+
+  /**
+   * One result.
+   *
+   * @param twins how many results of its message nothing tells from it, with itself
+   * @param allies how many of those have its effect
+   */
+  private record Entry(Report report, Result result, Piece piece, int twins, int allies) {}
+
+  private final Map<Piece, String> values = new HashMap<>();
+  private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
+  private final Set<Piece> critical = new HashSet<>();
+  private final Set<Piece> inDoubt = new HashSet<>();
+  private final Map<Piece, Piece> replacements = new HashMap<>();
+  private final SetMultimap<Hash, Hash> bearsOn = HashMultimap.create();
+  private final List<Report> reports;
+
+  /** Some words may be missing. They only tell a repeated value from another. */
+  Standing(Collection<Report> all, Map<Piece, String> words) {
+    reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
+    words.forEach((piece, text) -> values.put(piece, ResultReader.withoutStatus(text)));
+    values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
+    ListMultimap<Long, Entry> byCode = ArrayListMultimap.create();
+    List<Entry> entries = entries();
+    for (Entry entry : entries) {
+      if (entry.result.critical()) {
+        critical.add(entry.piece);
+      }
+      List<Long> codes = codesOf(entry.result.subject());
+      switch (entry.result.effect()) {
+        case GIVES_A_VALUE, VOIDS ->
+            weigh(entry, codes.stream().flatMap(it -> byCode.get(it).stream()).toList());
+        case CANCELS_THE_ORDER -> cancel(entry, entries);
+        case LEAVES_ALL -> {}
+      }
+      codes.forEach(code -> byCode.put(code, entry));
+    }
+    entries.stream().filter(Standing::onlyAnnounces).forEach(it -> overtake(it, entries));
+  }
+
+  /** Oldest first. */
+  List<Report> reports() {
+    return reports;
+  }
+
+  static List<Piece> resultsOf(Report report) {
+    return IntStream.range(0, report.facts().results().size())
+        .mapToObj(i -> new Piece(report.id(), Piece.FIRST_RESULT + i))
+        .toList();
+  }
+
+  boolean stands(Piece result) {
+    return !replacements.containsKey(result);
+  }
+
+  boolean isInDoubt(Piece result) {
+    return inDoubt.contains(result);
+  }
+
+  boolean isCritical(Piece result) {
+    return critical.contains(result);
+  }
+
+  /** A result that stands, and is that one or has taken its place. */
+  Piece inPlaceOf(Piece result) {
+    Piece last = result;
+    while (!stands(last)) {
+      last = replacements.getOrDefault(last, last);
+    }
+    return last;
+  }
+
+  /** Whether whoever was shown the one must be shown the other. */
+  boolean followsUp(Report later, Report earlier) {
+    return bearsOn.containsEntry(later.id(), earlier.id())
+        || ((later.facts().corrected() || earlier.facts().preliminary())
+            && !later.message().equals(earlier.message())
+            && precedes(earlier, later));
+  }
+
+  /** Whether it is an earlier report of the same order. */
+  static boolean precedes(Report earlier, Report later) {
+    return !later.isImported()
+        && Report.OLDEST_FIRST.compare(earlier, later) < 0
+        && later.facts().order().with(earlier.facts().order()) == SAME;
+  }
+
+  private void weigh(Entry later, List<Entry> earlier) {
+    Map<Hash, Agreement> orders = new HashMap<>();
+    ListMultimap<Bearing, Entry> found = ArrayListMultimap.create();
+    for (Entry other : earlier) {
+      Agreement order =
+          orders.computeIfAbsent(other.report.id(), _ -> orderOf(later).with(orderOf(other)));
+      found.put(bearing(later, other, order), other);
+    }
+    found.removeAll(Bearing.NONE);
+    if (found.containsKey(Bearing.REPLACES)) {
+      found.removeAll(Bearing.MAY_BE_MEANT);
+    }
+    found.forEach(
+        (bearing, other) -> {
+          if (bearing == Bearing.REPLACES) {
+            replacements.put(other.piece, later.piece);
+          } else if (stands(other.piece)) {
+            inDoubt.add(other.piece);
+            inDoubt.add(later.piece);
+          }
+          bearsOn.put(later.report.id(), other.report.id());
+        });
+  }
+
+  private Bearing bearing(Entry later, Entry earlier, Agreement order) {
+    int rise = later.result.stage().compareTo(earlier.result.stage());
+    if (order == DIFFERENT
+        || later.report.isImported()
+        || (rise <= 0 && later.report.message().equals(earlier.report.message()))
+        || later.report.id().equals(earlier.report.id())) {
+      return Bearing.NONE;
+    }
+    Agreement subject = agreement(later.result.subject(), earlier.result.subject());
+    if (subject == DIFFERENT) {
+      return Bearing.NONE;
+    }
+    boolean isCertain = order == SAME && subject == SAME;
+    if (rise < 0 || (rise == 0 && later.result.stage() == Stage.FINAL)) {
+      return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
+    }
+    if (!isCertain) {
+      return Bearing.MAY_BE_MEANT;
+    }
+    return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
+  }
+
+  private static Agreement agreement(Subject later, Subject earlier) {
+    if (earlier.code().isEmpty()) {
+      return later.hasSuffix() ? Agreement.UNKNOWN : SAME; // It was found by its old code.
+    }
+    if (later.code().with(earlier.code()) != SAME) {
+      return DIFFERENT;
+    }
+    Agreement group = later.group().withOptional(earlier.group());
+    // Some laboratories give the time of the sample there, and some that of the measurement.
+    return group == SAME && later.taken().with(earlier.taken()) == DIFFERENT
+        ? Agreement.UNKNOWN
+        : group;
+  }
+
+  private boolean differs(Entry later, Entry earlier) {
+    return later.result.stage() != Stage.AWAITED
+        && earlier.result.effect() != Effect.LEAVES_ALL
+        && values.containsKey(earlier.piece)
+        && values.containsKey(later.piece)
+        && !valuesIn.containsEntry(earlier.report.id(), values.get(later.piece));
+  }
+
+  /** The laboratory does not say whether what it reported before still holds. */
+  private void cancel(Entry cancellation, List<Entry> all) {
+    for (Entry other : all) {
+      if (OLDEST_FIRST.compare(other, cancellation) < 0
+          && other.result.effect() == Effect.GIVES_A_VALUE
+          && orderOf(other).with(orderOf(cancellation)) != DIFFERENT) {
+        inDoubt.add(other.piece);
+        bearsOn.put(cancellation.report.id(), other.report.id());
+      }
+    }
+  }
+
+  /** A report that only says that results are to come. */
+  private static boolean onlyAnnounces(Entry entry) {
+    return entry.result.subject().equals(Subject.NONE) && entry.report.facts().preliminary();
+  }
+
+  private void overtake(Entry announcement, List<Entry> all) {
+    all.stream()
+        .filter(
+            it ->
+                OLDEST_FIRST.compare(announcement, it) < 0
+                    && followsUp(it.report, announcement.report))
+        .findFirst()
+        .ifPresent(it -> replacements.put(announcement.piece, it.piece));
+  }
+
+  private List<Entry> entries() {
+    Map<Twins, Multiset<Effect>> effects = new HashMap<>();
+    for (Report report : reports) {
+      for (Result result : report.facts().results()) {
+        effects
+            .computeIfAbsent(twinsOf(report, result), _ -> HashMultiset.create())
+            .add(result.effect());
+      }
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (Report report : reports) {
+      for (Piece piece : resultsOf(report)) {
+        Result result = report.facts().results().get(piece.number() - Piece.FIRST_RESULT);
+        Multiset<Effect> twins =
+            effects.getOrDefault(twinsOf(report, result), HashMultiset.create());
+        entries.add(new Entry(report, result, piece, twins.size(), twins.count(result.effect())));
+      }
+    }
+    entries.sort(OLDEST_FIRST);
+    return entries;
+  }
+
+  private static Twins twinsOf(Report report, Result result) {
+    return new Twins(report.message(), report.facts().order(), result.subject());
+  }
+
+  private static Order orderOf(Entry entry) {
+    return entry.report.facts().order();
+  }
+
+  private static List<Long> codesOf(Subject subject) {
+    return Stream.concat(
+            subject.code().all().stream().map(Names.Name::value), Stream.of(subject.oldCode()))
+        .filter(it -> it != 0)
+        .distinct()
+        .toList();
+  }
+}

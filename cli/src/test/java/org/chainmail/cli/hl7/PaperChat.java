@@ -1,0 +1,129 @@
+package org.chainmail.cli.hl7;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.chainmail.client.SendId;
+import org.chainmail.protocol.ConversationId;
+
+/** Wards in memory. With a source of mishaps it refuses, delays and crashes at any step. */
+final class PaperChat implements Chat {
+  static final class Crash extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  record Sent(
+      ConversationId ward, SendId id, String text, boolean urgent, Optional<SendId> corrects) {}
+
+  final List<Sent> saved = new ArrayList<>();
+  final Set<SendId> withdrawn = new HashSet<>();
+  final Set<ConversationId> closed = new HashSet<>();
+  final Map<String, byte[]> notes = new HashMap<>();
+  Random mishaps;
+
+  private final List<Sent> pending = new ArrayList<>();
+  private final Set<SendId> refused = new HashSet<>();
+
+  static ConversationId idOf(String ward) {
+    return new ConversationId(0, Names.hashOf(ward));
+  }
+
+  List<Sent> standingIn(String ward) {
+    return saved.stream()
+        .filter(it -> it.ward.equals(idOf(ward)) && !isCorrected(it) && !withdrawn.contains(it.id))
+        .toList();
+  }
+
+  void settle() {
+    for (Sent sent : pending) {
+      var _ = strikes(3) ? refused.add(sent.id) : saved.add(sent);
+    }
+    pending.clear();
+  }
+
+  @Override
+  public Ward ward(ConversationId id) {
+    return new Ward() {
+      @Override
+      public ConversationId id() {
+        return id;
+      }
+
+      @Override
+      public void save(SendId send, String text, boolean urgent, Optional<SendId> corrects)
+          throws Rejection {
+        mayCrash();
+        if (fateOf(send) != Fate.Unsaved.NEVER_SENT) {
+          throw new AssertionError("an id is used twice");
+        }
+        boolean wasUrgent =
+            saved.stream().anyMatch(it -> it.urgent && corrects.equals(Optional.of(it.id)));
+        Sent sent = new Sent(id, send, text, urgent || wasUrgent, corrects);
+        if (closed.contains(id) || strikes(8)) {
+          refused.add(send);
+          throw Rejection.error("it was refused");
+        }
+        if (strikes(8)) {
+          pending.add(sent);
+          throw Rejection.noReceiptYet();
+        }
+        saved.add(sent);
+        mayCrash();
+      }
+
+      @Override
+      public void requireReaders() {
+        mayCrash();
+      }
+    };
+  }
+
+  @Override
+  public Fate fateOf(SendId send) {
+    for (Sent sent : saved) {
+      if (sent.id.equals(send)) {
+        return new Fate.Saved(
+            sent.ward,
+            Optional.of(sent.text).filter(_ -> !withdrawn.contains(send)),
+            isCorrected(sent));
+      }
+    }
+    if (pending.stream().anyMatch(it -> it.id.equals(send))) {
+      return Fate.Unsaved.PENDING;
+    }
+    return refused.contains(send) ? Fate.Unsaved.REFUSED : Fate.Unsaved.NEVER_SENT;
+  }
+
+  @Override
+  public Optional<byte[]> note(String name) {
+    return Optional.ofNullable(notes.get(name));
+  }
+
+  @Override
+  public void putNotes(Map<String, byte[]> more) {
+    more.forEach(
+        (name, note) -> {
+          mayCrash();
+          notes.put(name, note);
+        });
+  }
+
+  private boolean isCorrected(Sent sent) {
+    return saved.stream().anyMatch(it -> it.corrects.equals(Optional.of(sent.id)));
+  }
+
+  private void mayCrash() {
+    if (strikes(25)) {
+      throw new Crash();
+    }
+  }
+
+  private boolean strikes(int oneIn) {
+    return mishaps != null && mishaps.nextInt(oneIn) == 0;
+  }
+}

@@ -1,0 +1,139 @@
+package org.chainmail.cli.hl7;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WhatAReportReplacesTest extends Laboratory {
+  private static final String DOUBT = "\n" + Draft.IN_DOUBT;
+
+  /** Each row rewrites a part of a report, and the same part of its correction. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          OBR|1||A1; ORC|RE|P1|A1¶OBR|1||; ORC|RE|P1|A1¶OBR|1||; replaced
+          OBR|1||A1; OBR|1|P1|; OBR|1|P1|A1; replaced
+          OBR|1||A1; ORC|RE|P1|A1¶OBR|1|P1|; ORC|RE|P1|A2¶OBR|1|P1|; stands
+          OBR|1||A1; OBR|1||A1^CHEM; OBR|1||A1^MICRO; stands
+          OBR|1||A1; OBR|1||; OBR|1||; in doubt
+          ||A1|UE|||202701080830; |P1||UE|||202701080600; |P1||UE|||202701080900; stands
+          202701080830; 202701080600; 202701080900; in doubt
+          H123; H123^^^LARK; 999^^^NHS~H123^^^LARK; replaced
+          H123; H123; H124; in doubt
+          H123||Okafor; H123||Okafor; H124||Lind; stands
+          H123||Okafor; H123^^^LARK||Okafor; H123^^^WREN||Lind; stands
+          |P|2.5.1; |P|2.5.1; |T|2.5.1; stands
+          |K||; |K&IMP||; |K&ADT||; stands
+          |K||; |K|1|; |K|2|; stands
+          |K||; |K||; |K|2|; in doubt
+          |K||; |K^^L||; |2823-3^K^LN^K^^L||; replaced
+          ¶OBX; |ORG^1¶OBX; |ORG^2¶OBX; stands
+          """)
+  void aCorrectionStrikesOutOnlyWhatItCertainlyNames(
+      String part, String first, String second, String fate) throws Exception {
+    post(
+        rewritten(report(1, "F", "K||6.9||||||F"), part, first),
+        rewritten(report(2, "C", "K||4.1||||||C"), part, second));
+
+    assertThat(standing()).contains(": 4.1");
+    switch (fate) {
+      case "replaced" -> assertThat(standing()).doesNotContain("6.9", DOUBT);
+      case "stands" -> assertThat(standing()).contains("6.9").doesNotContain(DOUBT);
+      default -> assertThat(standing()).contains("6.9" + DOUBT, "4.1 corrected" + DOUBT);
+    }
+  }
+
+  private static String rewritten(String message, String part, String with) {
+    return message.replace('\r', '¶').replace(part, with).replace('¶', '\r');
+  }
+
+  @Test
+  void aCorrectionOfOneOfTwoResultsWithOneCodeHidesNeither() throws Exception {
+    post(report(1, "", "G||5.0", "G||25.0|||HH"), report(2, "", "G||5.0||||||D", "G||5.5||||||C"));
+    assertThat(standing()).contains("G: 5.5", "G: 25.0 HH CRITICAL" + DOUBT);
+
+    post(report(3, "", "K||4||||||C"));
+    assertThat(standing()).containsSubsequence("K: 4", "G: 5.5 corrected" + DOUBT, "G: 25.0");
+
+    post(report(4, "", "G||5.5||||||C", "G||6"));
+    assertThat(standing()).contains("G: 6").doesNotContain("25.0", DOUBT);
+  }
+
+  @Test
+  void aResultThatIsOnlyMadeFinalKeepsItsValue() throws Exception {
+    post(report(1, "", "K||6.9|||HH|||P"), report(2, "", "K||||||||U"));
+
+    assertThat(standing()).containsSubsequence("K: now final", "K: 6.9 HH CRITICAL");
+  }
+
+  @Test
+  void aPreliminaryResultAfterItsFinalOneSaysSoAndCallsNobody() throws Exception {
+    post(report(1, "", "K||4"), report(1, "", "K||6.9|||HH|||P", "NA||131||||||P"));
+
+    assertThat(chat.saved.get(1).text()).containsSubsequence("FINAL REPORT", "6.9");
+    assertThat(chat.saved).noneMatch(PaperChat.Sent::urgent);
+    assertThat(standing()).contains("K: 4", "NA: 131").doesNotContain("6.9");
+  }
+
+  @Test
+  void twoFinalValuesThatDifferAreBothInDoubt() throws Exception {
+    post(report(1, "F", "K||6.9", "NA||131"), report(2, "F", "K||4.1", "NA||131"));
+
+    assertThat(standing()).contains("6.9" + DOUBT, "4.1" + DOUBT).doesNotContain("131" + DOUBT);
+  }
+
+  @Test
+  void aKeptResultKeepsItsOrdersNote() throws Exception {
+    post(
+        report(1, "F", "K||6.9", "NA||131").replaceFirst("OBX", "NTE|1||Haemolysed\rOBX"),
+        report(2, "C", "NA||137"));
+
+    assertThat(standing()).containsSubsequence("NA: 137", "Haemolysed", "K: 6.9");
+  }
+
+  @Test
+  void ofTwoCorrectionsInOneMinuteTheOneThatFirstCameLaterStands() throws Exception {
+    String refused = report(1, "C", "K||6.9");
+    chat.closed.add(PaperChat.idOf("7N"));
+    assertThatThrownBy(() -> post(refused)).isInstanceOf(Rejection.class);
+    chat.closed.clear();
+
+    post(report(1, "C", "K||4.1"), refused);
+
+    assertThat(standing()).contains("4.1").doesNotContain("6.9");
+  }
+
+  @Test
+  void aWardThatCannotBeCorrectedIsNamedAndKeepsNothingFromTheNext() throws Exception {
+    post(report(1, "F", "K||6.9").replace("7N", "ED"));
+    chat.closed.add(PaperChat.idOf("ED"));
+
+    assertThatThrownBy(() -> post(report(2, "C", "K||4.1")))
+        .hasMessageContaining(PaperChat.idOf("ED") + " may still show");
+    assertThat(standing()).contains("4.1");
+  }
+
+  @Test
+  void aCancelledOrdersResultsAreInDoubtAndAnAnnouncementGivesWay() throws Exception {
+    post(report(1, "I"), report(2, "P", "K||6.9||||||P"));
+    assertThat(standing()).containsOnlyOnce("order A1");
+
+    post(report(3, "X"));
+    assertThat(standingIn("7N"))
+        .singleElement()
+        .asString()
+        .containsSubsequence("CANCELLED", "6.9 preliminary" + DOUBT);
+  }
+
+  @Test
+  void whatDoesNotFitBesideTheEarlierReportGoesApart() throws Exception {
+    post(report(1, "F", "A||" + "a".repeat(100_000)), report(2, "C", "B||" + "b".repeat(100_000)));
+
+    assertThat(standingIn("7N")).hasSize(2).allMatch(it -> it.length() > 100_000);
+  }
+}

@@ -193,6 +193,7 @@ final class Decreer {
       List<UserId> people =
           order.getPeopleList().stream().map(UserId::new).distinct().sorted().toList();
       check(order, role, people);
+      Vetting.checkSpelling(order.getName(), old.map(Rota::name).orElse(order.getName()));
       if (!seen.add(role)) {
         throw new AuthorityRefusal("there are two orders about " + order.getName());
       }
@@ -284,7 +285,7 @@ final class Decreer {
   }
 
   private static boolean isNamed(Rota rota, String name) {
-    return Names.sameRole(rota.name(), name);
+    return Names.roleKey(rota.name()).equals(Names.roleKey(name));
   }
 
   private static UserId idFor(String key) {

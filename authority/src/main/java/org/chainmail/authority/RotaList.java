@@ -95,6 +95,7 @@ public final class RotaList {
               roles.computeIfAbsent(
                   Names.roleKey(names.getLast()),
                   _ -> ListRole.newBuilder().setName(names.getLast()));
+          Vetting.checkSpelling(names.getLast(), role.getName());
           String person = Sheet.login(StaffColumns.cell(row.cells(), userColumn)).name();
           role.addPeople(person);
           if (shifts.isPresent()) {

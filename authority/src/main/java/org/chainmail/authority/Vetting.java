@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
@@ -40,6 +41,15 @@ final class Vetting {
     }
     if (name.codePoints().anyMatch(Vetting::isControl)) {
       throw new AuthorityRefusal("the name of " + owner + " holds a control character");
+    }
+  }
+
+  /** Two such names may be one role's or two, and a wrong guess gives one's calls to the other. */
+  static void checkSpelling(String role, String known) throws AuthorityRefusal {
+    if (!Names.sameLetters(role, known)) {
+      throw new AuthorityRefusal(
+          "\"%s\" differs from the role \"%s\" only in its accents. Spell it as that is, or if it is another role, add a word to its name"
+              .formatted(role, known));
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import org.chainmail.authority.rota.RotaTimes;
@@ -59,6 +60,16 @@ class RotaListTest {
   void aSecondColumnOfRolesOrLoginsIsRefusedByName(String headings, String row, String second) {
     assertThatThrownBy(() -> read(headings + "\n" + row + "\n"))
         .hasMessageContainingAll("Nothing was changed", '"' + second + '"');
+  }
+
+  @Test
+  void aZoneInATimeCountsOrIsRefused() throws IOException {
+    RotaTimes named = new RotaTimes(ZoneId.of("Europe/London"), "yyyy-MM-dd HH:mm z");
+    long seven = Instant.parse("2028-07-01T07:00:00Z").toEpochMilli();
+
+    assertThat(named.millisOf("2028-07-01 07:00 UTC")).isEqualTo(seven);
+    assertThat(named.millisOf("2028-07-01 09:00 Europe/Paris")).isEqualTo(seven);
+    assertThatThrownBy(() -> named.millisOf("2028-07-01 07:00 IST")).hasMessageContaining("offset");
   }
 
   @Test

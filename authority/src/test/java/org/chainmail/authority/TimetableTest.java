@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.authority.rota.Timekeeper;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
@@ -39,6 +41,51 @@ class TimetableTest {
     hospital.device("ann");
     hospital.device("bob");
     cy = hospital.device("cy");
+  }
+
+  @Test
+  void tooManyShiftsForOneRequestAreRefusedWithTheRemedy() {
+    ListRole role =
+        ListRole.newBuilder()
+            .setName("ICU")
+            .addAllShifts(Collections.nCopies(2000, shift(0, 1, "ann").build()))
+            .build();
+
+    assertThatThrownBy(() -> hospital.operator().listRoles(Collections.nCopies(300, role)))
+        .hasMessageContaining("Split the file by roles");
+  }
+
+  @Test
+  void aStandInOutlastsFilesThatLackThemAndAGapUntilTheNextShift() throws Exception {
+    load(shift(-2, -1, "cy"), shift(-1, 1, "ann"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    load(shift(-1, 1, "ann"));
+    load(shift(2, 3, "bob"));
+    assertThat(duty().holder()).contains(new UserId("cy"));
+    var key = hospital.authority.issuer().signingKey();
+    var timekeeper =
+        new Timekeeper(
+            hospital.authority.ledger().timetables, hospital.authority.directory(), key, key);
+    assertThat(timekeeper.due(start + 3 * HOUR_MILLIS / 2)).isEmpty();
+
+    hospital.clockAhead = Duration.ofMinutes(121);
+    awaitHolder("bob");
+  }
+
+  @Test
+  void aFirstFileThatBeginsLaterLeavesTheRoleWithItsHolder() throws Exception {
+    hospital
+        .operator()
+        .listRoles(List.of(ListRole.newBuilder().setName("ICU").addPeople("cy").build()));
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    load(shift(2, 3, "bob"));
+
+    assertThat(duty().holder()).contains(new UserId("cy"));
   }
 
   @Test

@@ -96,7 +96,7 @@ final class RoleCommand extends AuthorityAction {
       names = "--patience",
       paramLabel = "SECONDS",
       description =
-          "How long an urgent message waits before it goes on to the backup. Default: 300.")
+          "How long an urgent message waits before it goes on to the backup. Default: as it was, or 300.")
   @Nullable Duration patience;
 
   @Override
@@ -150,11 +150,13 @@ final class RoleCommand extends AuthorityAction {
     if (byRole.isEmpty()) {
       return;
     }
-    for (ByteString encoded : authority.decrees().getRotasList()) {
-      Rota rota = Rota.decode(encoded.toByteArray());
+    for (Duty duty : dutiesIn(authority.decrees())) {
+      Rota rota = duty.rota();
       Timetable cover = byRole.get(rota.role().name());
       if (cover != null && wanted.test(rota)) {
-        long covered = Math.max(cover.getSinceMs(), System.currentTimeMillis());
+        long covered =
+            Math.max(
+                duty.holder().isPresent() ? cover.getSinceMs() : 0, System.currentTimeMillis());
         for (RotaShift next : cover.getShiftsList()) {
           if (next.getFromMs() > covered) {
             tell(
@@ -188,16 +190,22 @@ final class RoleCommand extends AuthorityAction {
             .build());
   }
 
-  private void showAll(Decreed decreed) {
+  private static List<Duty> dutiesIn(Decreed decreed) {
     Map<UserId, Handover> newest = new HashMap<>();
     for (ByteString encoded : decreed.getHandoversList()) {
       Handover handover = Handover.decode(encoded.toByteArray());
       newest.put(handover.request().role(), handover);
     }
+    return decreed.getRotasList().stream()
+        .map(encoded -> Rota.decode(encoded.toByteArray()))
+        .map(rota -> new Duty(rota, Optional.ofNullable(newest.get(rota.role()))))
+        .toList();
+  }
+
+  private void showAll(Decreed decreed) {
     TextTable table = new TextTable("ROLE", "HOLDER", "BACKUP", "PATIENCE", "LISTED");
-    for (ByteString encoded : decreed.getRotasList()) {
-      Rota rota = Rota.decode(encoded.toByteArray());
-      Duty duty = new Duty(rota, Optional.ofNullable(newest.get(rota.role())));
+    for (Duty duty : dutiesIn(decreed)) {
+      Rota rota = duty.rota();
       if (json && !duty.hasEnded()) {
         out()
             .println(

@@ -37,18 +37,31 @@ public record RotaTimes(ZoneId zone, String pattern) {
           "\"%s\" is not a date and time in the form %s"
               .formatted(cell, pattern.equals(USUAL_PATTERN) ? "2027-03-01 08:00" : pattern));
     }
-    ZoneOffset given = parsed.query(TemporalQueries.offset());
-    List<ZoneOffset> offsets =
-        given == null ? zone.getRules().getValidOffsets(local) : List.of(given);
+    ZoneId clocks = zoneOf(parsed, cell);
+    List<ZoneOffset> offsets = clocks.getRules().getValidOffsets(local);
     if (offsets.isEmpty()) {
-      throw new AuthorityRefusal("the clocks in %s skip %s".formatted(zone, cell));
+      throw new AuthorityRefusal("the clocks in %s skip %s".formatted(clocks, cell));
     }
     if (offsets.size() > 1) {
       throw new AuthorityRefusal(
           "the clocks in %s show %s twice. Add %s for the first, or %s for the second"
-              .formatted(zone, cell, offsets.getFirst(), offsets.getLast()));
+              .formatted(clocks, cell, offsets.getFirst(), offsets.getLast()));
     }
     return local.toInstant(offsets.getFirst()).toEpochMilli();
+  }
+
+  /** An abbreviation such as IST stands for several zones. */
+  private ZoneId zoneOf(TemporalAccessor parsed, String cell) throws AuthorityRefusal {
+    ZoneOffset offset = parsed.query(TemporalQueries.offset());
+    ZoneId named = parsed.query(TemporalQueries.zoneId());
+    if (offset == null
+        && named != null
+        && !cell.toUpperCase(Locale.ROOT).contains(named.getId().toUpperCase(Locale.ROOT))) {
+      throw new AuthorityRefusal(
+          "the zone in \"%s\" may mean several. Give an offset such as +01:00, or a name such as Europe/London"
+              .formatted(cell));
+    }
+    return offset != null ? offset : named != null ? named : zone;
   }
 
   /** Strict, so that 31 February is not taken for the 28th. */

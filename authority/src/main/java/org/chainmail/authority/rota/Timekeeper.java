@@ -33,7 +33,7 @@ public final class Timekeeper {
   /** A handover that is dated further ahead was made by a wrong clock, and holds no shift back. */
   private static final Duration MOST_AHEAD = Duration.ofMinutes(1);
 
-  /** A shift, or with no holder the time between two. */
+  /** A shift, or with no holder the time after it. Either dates from when that shift began. */
   private record Spell(long fromMillis, String holder, String backup) {}
 
   private final DirectoryState directory;
@@ -78,17 +78,29 @@ public final class Timekeeper {
     }
   }
 
-  /** An order with shifts also keeps on the rota whoever has one before those begin. */
+  /**
+   * An order with shifts keeps on the rota whoever is on before those begin, by a shift or by hand.
+   */
   public ListRole withThoseStillOn(UserId role, ListRole order, long nowMillis) {
-    Timetable old = byRole.get(role);
+    Timetable old = byRole.getOrDefault(role, Timetable.getDefaultInstance());
     Duty duty = directory.decrees().duty(role).orElse(null);
-    if (old == null || duty == null || order.getShiftsCount() == 0) {
+    if (duty == null || order.getShiftsCount() == 0) {
       return order;
     }
+    Stream<String> byShifts =
+        until(order.getShifts(0).getFromMs(), old, nowMillis).stream()
+            .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()));
+    boolean isSameNow =
+        spellAt(old, nowMillis)
+            .equals(spellAt(changedBy(role, order, nowMillis).orElse(old), nowMillis));
+    Stream<String> present =
+        Stream.of(duty.holder(), duty.backup())
+            .flatMap(Optional::stream)
+            .filter(_ -> isSameNow)
+            .map(UserId::name);
     return order.toBuilder()
         .addAllPeople(
-            until(order.getShifts(0).getFromMs(), old, nowMillis).stream()
-                .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()))
+            Stream.concat(byShifts, present)
                 .filter(it -> !it.isEmpty() && duty.lists(new UserId(it)))
                 .toList())
         .build();
@@ -211,7 +223,7 @@ public final class Timekeeper {
             it ->
                 millis < it.getToMs()
                     ? new Spell(it.getFromMs(), it.getHolder(), it.getBackup())
-                    : new Spell(it.getToMs(), "", ""));
+                    : new Spell(it.getFromMs(), "", ""));
   }
 
   /** In the role's own name. The directory never lists it, so no server would let it in. */

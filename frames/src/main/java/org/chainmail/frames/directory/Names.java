@@ -45,8 +45,28 @@ public final class Names {
     return roleKey(name.replaceAll("(?<!\\d\\s?)\\p{P}|\\p{P}(?!\\s?\\d)", ""));
   }
 
-  public static boolean sameRole(String name, String other) {
-    return roleKey(name).equals(roleKey(other));
+  /** Whether what was typed names a role. It may leave all accents out, but not have others. */
+  public static boolean sameRole(String name, String typed) {
+    return roleKey(name).equals(roleKey(typed))
+        && (sameLetters(name, typed) || sameLetters(Folding.fold(name), typed));
+  }
+
+  /** With the same accents and vowel signs, in any case or width. */
+  public static boolean sameLetters(String name, String other) {
+    return letters(name).equals(letters(other));
+  }
+
+  private static String letters(String name) {
+    StringBuilder letters = new StringBuilder();
+    for (int c :
+        Normalizer.normalize(name.replace('´', '\''), Normalizer.Form.NFKD)
+            .codePoints()
+            .toArray()) {
+      if (Character.isLetter(c) || Character.getType(c) == Character.NON_SPACING_MARK) {
+        letters.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c)));
+      }
+    }
+    return letters.toString();
   }
 
   /** As {@link #same}, but accents may only be left out: other accents make another name. */

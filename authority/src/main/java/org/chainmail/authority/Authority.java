@@ -478,6 +478,11 @@ public final class Authority implements AutoCloseable {
       if (found.isEmpty() && !directory.isRevoked(id)) {
         throw new AuthorityRefusal(subject + " has no certificate " + id);
       }
+      // Release 0.5.0 certified servers of any name.
+      if (subject.equals(RootKey.SUBJECT) && RootKey.firstIn(directory.revocations(0)).isEmpty()) {
+        throw new AuthorityRefusal(
+            "that would count as naming the root key, so name the real one first");
+      }
       for (Certificate certificate : found) {
         List<Certificate> exposed =
             certificate.role() == Role.DEVICE && !certificate.isSpareKey()
@@ -486,7 +491,7 @@ public final class Authority implements AutoCloseable {
         ledger.commit(
             List.of(
                 retiring(exposed)
-                    .addRevocations(registrar.revocation(certificate))
+                    .addAllRevocations(registrar.itemsRevoking(certificate))
                     .setHandedBack(repeated)));
         LOG.info("Revoked {}", certificate);
       }
@@ -502,6 +507,7 @@ public final class Authority implements AutoCloseable {
       } else if (ledger.devices.knows(id)) {
         var _ = revoke(subject, id, repeated);
       } else if (!directory.isRevoked(id)) {
+        registrar.checkSubject(subject);
         ledger.commit(
             List.of(
                 retiring(liveSpareKeys(subject))
@@ -629,6 +635,9 @@ public final class Authority implements AutoCloseable {
 
   public void cancelInvitations(UserId user) throws IOException {
     synchronized (ledger) {
+      if (directory.staff().find(user.name()).isEmpty()) {
+        throw new AuthorityRefusal("nothing was cancelled, because nobody has the login " + user);
+      }
       ledger.commit(List.of(DirectoryChange.newBuilder().addUninvited(user.name())));
     }
   }

@@ -311,6 +311,9 @@ final class Certifier {
   /** Lists nothing, and needs no lock. */
   List<Certificate> issue(List<Certificate.Claims> claims) throws AuthorityRefusal {
     Vetting.check(claims);
+    for (Certificate.Claims each : claims) {
+      registrar.checkSubject(each.subject());
+    }
     // The servers of 0.4.0 would let such an operator do everything.
     if (directory.level().isBelow(Level.TWO)
         && claims.stream()
@@ -342,7 +345,8 @@ final class Certifier {
         if (certificate.isSpareKey()) {
           checkSpareKey(certificate, ofSubject);
         }
-        if (ofSubject.size() > CERTIFICATES_PER_NAME) {
+        if (ofSubject.stream().filter(it -> it.role() == certificate.role()).count()
+            > CERTIFICATES_PER_NAME) {
           throw new AuthorityRefusal(
               "%s would have over %d certificates: revoke some first"
                   .formatted(certificate.subject(), CERTIFICATES_PER_NAME));

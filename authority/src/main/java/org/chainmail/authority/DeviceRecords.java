@@ -80,7 +80,7 @@ final class DeviceRecords {
   /** A phrase can be typed into any device, so each one may have held every spare key there was. */
   private void onRevoked(Revocation revocation) {
     Known revoked = records.get(revocation.certificate());
-    if (revoked != null && !revoked.isSpareKey) {
+    if (revoked != null && revoked.isDevice && !revoked.isSpareKey) {
       spareKeysOf.removeAll(revocation.subject()).forEach(this::expose);
     }
   }

@@ -67,9 +67,7 @@ record Powers(DirectoryState directory) {
           case LIST_ROLES -> Scope.ROTAS;
           case NAME_KEEPER -> Scope.RECORDS;
           case CERTIFY_TLS ->
-              over(
-                  Certificate.decode(request.getCertifyTls().getCertificate().toByteArray())
-                      .role());
+              over(Certificate.decode(request.getCertifyTls().getCertificate().toByteArray()));
           case RAISE_LEVEL, ANNOUNCE_RESTORE -> Scope.CLUSTER;
           default -> Scope.ALL;
         });
@@ -77,7 +75,7 @@ record Powers(DirectoryState directory) {
 
   private Scope toCertify(Applicant applicant) {
     Role role = Enums.getIfPresent(Role.class, applicant.getRole()).or(Role.OPERATOR);
-    return role == Role.DEVICE ? toLetIn(new UserId(applicant.getSubject())) : over(role);
+    return over(role, new UserId(applicant.getSubject()));
   }
 
   private Scope toRevoke(Revoke revoke) {
@@ -86,13 +84,13 @@ record Powers(DirectoryState directory) {
       case CERTIFICATE ->
           directory.certificates(subject).stream()
               .filter(it -> Protos.bytes(it.id()).equals(revoke.getCertificate()))
-              .map(it -> over(it.role()))
+              .map(this::over)
               .findAny()
               // Repeating a revocation changes nothing, but it deletes a retired spare key's wraps.
               .orElse(
                   directory.losesItsWraps(Protos.hash(revoke.getCertificate()))
                       ? Scope.AUDIT
-                      : Scope.HELP_DESK);
+                      : toLetIn(subject));
       case LEAVER -> toDismiss(subject);
       case INVITATIONS -> toLetIn(subject); // It unties the login from its account.
       case UNLISTED, WHAT_NOT_SET -> Scope.ALL; // Any item of the list can be made this way.
@@ -111,10 +109,14 @@ record Powers(DirectoryState directory) {
         : Scope.HELP_DESK;
   }
 
+  private Scope over(Certificate certificate) {
+    return over(certificate.role(), certificate.subject());
+  }
+
   /** Witnesses keep the relay honest, so they are not its operators' to make. */
-  private static Scope over(Role role) {
+  private Scope over(Role role, UserId subject) {
     return switch (role) {
-      case DEVICE -> Scope.HELP_DESK;
+      case DEVICE -> toLetIn(subject);
       case RELAY -> Scope.CLUSTER;
       case WITNESS, OPERATOR -> Scope.ALL;
     };

@@ -12,6 +12,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -35,7 +36,18 @@ final class Registrar {
       Order order,
       Optional<Invite> invited,
       Optional<Staff.Member> known,
-      DirectoryChange change) {}
+      boolean hadNumber,
+      DirectoryChange change) {
+    /** An order's flags only permit. These say what it does. */
+    Order asCarriedOut() {
+      boolean hasName = !order.getName().isEmpty() && !order.getName().equals(order.getUser());
+      return order.toBuilder()
+          .setReturning(change.getReturnedCount() > 0)
+          .setRenamed(hasName && known.filter(it -> !it.name().equals(order.getName())).isPresent())
+          .setRenumbered(order.getRenumbered() && hadNumber && change.getStaffNumbersCount() > 0)
+          .build();
+    }
+  }
 
   private final DirectoryState directory;
   private final StaffNumbers numbers;
@@ -55,9 +67,7 @@ final class Registrar {
     Vetting.checkDisplayName(user, order.getDepartment());
     Vetting.checkDisplayName(user, order.getStaffNumber());
     Staff.Member known = directory.staff().find(user.name()).orElse(null);
-    if (known == null && user.isRole()) {
-      throw new AuthorityRefusal("a login cannot start with @, which marks an on-call role");
-    }
+    checkSubject(user);
     if (known == null || order.getLeaves()) {
       return;
     }
@@ -82,6 +92,14 @@ final class Registrar {
       throw new AuthorityRefusal(
           "%s is the login of \"%s\", whose conversations \"%s\" could then read. Give a new person another, or add --renamed if it is the same one"
               .formatted(user, known.name(), order.getName()));
+    }
+  }
+
+  /** For whom a certificate, a listing or a revocation is signed. Some old logins begin with @. */
+  void checkSubject(UserId subject) throws AuthorityRefusal {
+    if (subject.isReserved()
+        || (subject.isRole() && directory.staff().find(subject.name()).isEmpty())) {
+      throw new AuthorityRefusal("a login cannot start with @, which marks an on-call role");
     }
   }
 
@@ -210,7 +228,7 @@ final class Registrar {
           StaffNumber.newBuilder().setUser(user.name()).setNumber(order.getStaffNumber()));
     }
     invited.ifPresent(change::addInvited);
-    return new Approved(order, invited, known, change.build());
+    return new Approved(order, invited, known, !numbers.of(user.name()).isEmpty(), change.build());
   }
 
   /** Devices and operators' certificates, but not those of a server with the same name. */
@@ -222,6 +240,16 @@ final class Registrar {
 
   ByteString departure(UserId leaver, long serial) {
     return Protos.bytes(Revocation.departure(leaver, serial, key).encode());
+  }
+
+  /** Its revocation, after a word to any devices of that name that it was not one of them. */
+  List<ByteString> itemsRevoking(Certificate certificate) {
+    return certificate.role() == Role.DEVICE
+            || directory.staff().find(certificate.subject().name()).isEmpty()
+        ? List.of(revocation(certificate))
+        : List.of(
+            Protos.bytes(Revocation.noDevice(certificate.id(), key).encode()),
+            revocation(certificate));
   }
 
   ByteString revocation(Certificate certificate) {

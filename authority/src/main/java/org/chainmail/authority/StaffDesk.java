@@ -66,7 +66,7 @@ final class StaffDesk {
         if (draft.objection != null) {
           throw new AuthorityRefusal(draft.objection);
         }
-        List<Order> whole = Lists.transform(draft.approved, Registrar.Approved::order);
+        List<Order> whole = Lists.transform(draft.approved, Registrar.Approved::asCarriedOut);
         for (Order order : whole) {
           new Powers(authority.directory()).require(order, operator);
         }

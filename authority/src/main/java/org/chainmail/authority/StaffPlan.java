@@ -51,6 +51,12 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
       throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));
+    for (UserId user : kept) {
+      if (!unlisted.containsKey(user.name())) {
+        throw new IOException(
+            "Nothing was changed. --keep names %s, and nobody has that login.".formatted(user));
+      }
+    }
     List<Step> steps = new ArrayList<>();
     for (StaffList.Person person : list.people()) {
       PersonRecord before =

@@ -89,7 +89,7 @@ final class ActsCommands {
       List<String> lines = TextFiles.read(file, 1 << 30).lines().toList();
       ObjectMapper parser = new ObjectMapper();
       ActChain chain = ActChain.EMPTY;
-      boolean extendsEarlier = earlier == null;
+      boolean extendsEarlier = earlier == null || chain.hash().toString().equalsIgnoreCase(earlier);
       long asOfMillis;
       try {
         for (String text : lines.subList(0, Math.max(0, lines.size() - 1))) {
@@ -97,7 +97,7 @@ final class ActsCommands {
           ActChain next = chain.then(act);
           require(text.equals(line(act, next).toString()), chain);
           chain = next;
-          extendsEarlier |= chain.hash().toString().equals(earlier);
+          extendsEarlier |= chain.hash().toString().equalsIgnoreCase(earlier);
         }
         String text = lines.isEmpty() ? "" : lines.getLast();
         JsonNode last = parser.readTree(text);

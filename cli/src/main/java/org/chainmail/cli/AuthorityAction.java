@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -38,10 +39,24 @@ abstract class AuthorityAction extends Action {
   @Override
   public final Integer call() throws IOException {
     try (AuthorityClient authority = connect()) {
-      return run(authority);
+      return runToAnAnswer(authority);
     } catch (AuthorityRefusal e) {
       if (e.isStored()) {
         throw new CommandFailure(Exit.PENDING, String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  private int runToAnAnswer(AuthorityClient authority) throws IOException {
+    try {
+      return run(authority);
+    } catch (Disconnect e) {
+      if (authority.hasAskedForAChange()) {
+        throw new CommandFailure(
+            Exit.PENDING,
+            "Not confirmed: %s. The change may have been made, so run this command again."
+                .formatted(e.getMessage()));
       }
       throw e;
     }

@@ -9,9 +9,32 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.protocol.Hash;
+import org.chainmail.wire.directory.ActChain;
 import org.junit.jupiter.api.Test;
 
 class ActsCommandsTest extends OperatorTest {
+  @Test
+  void everyLogGoesOnFromTheEmptyOneAndSaysOnlyWhatChanged() throws IOException {
+    operate(Exit.DONE, "invite", "ann", "--name=Ann Abel");
+    String list = staffList("user,name,staff no", "ann,Ann Zorn,1", "eli,Eli,2");
+    operate(
+        Exit.DONE,
+        "sync",
+        list,
+        "--apply",
+        "--renamed",
+        "--returning",
+        "--renumbered",
+        "--out",
+        path("sent.csv"));
+
+    assertThat(operate(Exit.DONE, "log"))
+        .contains("ann, renamed")
+        .containsOnlyOnce("renamed")
+        .doesNotContain("returning", "renumbered");
+    assertThat(check(Exit.DONE, export(), ActChain.EMPTY.hash().toString())).startsWith("Sound");
+  }
+
   @Test
   void anExportIsSoundOnlyIfWholeAndUnchanged() throws IOException {
     operate(Exit.DONE, "invite", "zoe");
@@ -20,7 +43,8 @@ class ActsCommandsTest extends OperatorTest {
     List<String> lines = export();
 
     assertThat(check(Exit.DONE, lines, earlier)).startsWith("Sound");
-    assertThat(check(Exit.ALARM, lines, Hash.ZERO.toString())).contains("does not go on from");
+    assertThat(check(Exit.ALARM, lines, Hash.digest(new byte[1]).toString()))
+        .contains("does not go on from");
     assertThat(check(Exit.ALARM, Lists.transform(lines, it -> it.replace("zoe", "zed")), earlier))
         .contains("is not as it was exported");
     assertThat(check(Exit.ALARM, List.of(), earlier)).contains("cut short");

@@ -17,6 +17,7 @@ import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.frames.directory.Invitation;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.ConversationId;
@@ -29,6 +30,37 @@ import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.Test;
 
 class AuthorityCommandsTest extends OperatorTest {
+  @Test
+  void aNameThatMatchesNobodyIsRefused() throws IOException {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "muller"));
+    String list = staffList("user,name,staff no", "ann,Ann,1");
+
+    assertThat(operate(Exit.ERROR, "revoke", "mueller", "--invitations")).contains("mueller");
+    assertThat(
+            operate(
+                Exit.ERROR, "sync", list, "--apply", "--keep=mueller", "--out", path("sent.csv")))
+        .contains("mueller");
+    assertThat(authority.directory().isRevoked(phone.id())).isFalse();
+  }
+
+  @Test
+  void aRoleWhoseNameDiffersOnlyInItsAccentsTakesNoOthersPlace() throws IOException {
+    List.of("ann", "bob").forEach(user -> operate(Exit.DONE, "invite", user));
+    for (List<String> names :
+        List.of(
+            List.of("Trực Mắt", "Trực Mặt"),
+            List.of("Hus A", "Hus Å"),
+            List.of("เวรดี", "เวรดู"))) {
+      String both = staffList("role,login", names.getFirst() + ",ann", names.getLast() + ",bob");
+      assertThat(operate(Exit.ERROR, "role", "--csv", both)).contains(names);
+      operate(Exit.DONE, "role", names.getFirst(), "--people=ann");
+      assertThat(operate(Exit.ERROR, "role", names.getLast(), "--people=bob")).contains(names);
+      assertThat(Names.sameRole(names.getFirst(), names.getLast())).isFalse();
+    }
+    assertThat(operate(Exit.DONE, "role")).doesNotContain("bob");
+    assertThat(Names.sameRole("Trực Mắt", "truc mat")).isTrue();
+  }
+
   @Test
   void certifiesANodeAndRevokesItByTheStartOfItsId() throws IOException {
     operate(Exit.DONE, "certify", "relay", "n1", "--out", path("n1"));

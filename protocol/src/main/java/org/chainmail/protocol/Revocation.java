@@ -12,6 +12,8 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
   /** No person or role has this name, so no device acts on a return. */
   private static final UserId RETURNS = new UserId("@.returns");
 
+  private static final UserId NO_DEVICES = new UserId("@.no-devices");
+
   public static Revocation issue(Hash certificate, UserId subject, SigningKey authority) {
     byte[] signature = authority.sign(Purpose.REVOCATION, digest(certificate, subject));
     return new Revocation(certificate, subject, signature);
@@ -36,6 +38,17 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
 
   public static Hash idOfReturnAfter(UserId leaver, long departure) {
     return id(Purpose.RETURN, leaver, departure);
+  }
+
+  /**
+   * Says that a revoked certificate was an operator's or a server's, though a user has its name.
+   */
+  public static Revocation noDevice(Hash certificate, SigningKey authority) {
+    return issue(idOfNoDevice(certificate), NO_DEVICES, authority);
+  }
+
+  public static Hash idOfNoDevice(Hash certificate) {
+    return digest(certificate, NO_DEVICES);
   }
 
   /** Of everything about the subject that has a lower serial. */

@@ -25,6 +25,11 @@ public record UserId(String name) implements Comparable<UserId> {
     return name.startsWith("@");
   }
 
+  /** Whether it is a subject that turns an item of the revocation list into some other record. */
+  public boolean isReserved() {
+    return name.equals("@") || name.startsWith("@.");
+  }
+
   public static UserId read(Decoder in) {
     return new UserId(in.name());
   }

@@ -1,6 +1,8 @@
 package org.chainmail.wire.directory;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
@@ -27,6 +29,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
@@ -36,6 +39,7 @@ import org.chainmail.wire.authority.AnnounceRestore;
 import org.chainmail.wire.authority.Applicant;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.AuthorityRequest.KindCase;
 import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
@@ -71,10 +75,24 @@ public final class AuthorityClient implements AutoCloseable {
 
   private static final int BATCHES_IN_FLIGHT = 3;
 
+  private static final ImmutableSet<KindCase> CHANGES =
+      Sets.immutableEnumSet(
+          KindCase.CERTIFY,
+          KindCase.REVOKE,
+          KindCase.NAME_KEEPER,
+          KindCase.LIST_ROLES,
+          KindCase.ANNOUNCE_RESTORE,
+          KindCase.RAISE_LEVEL,
+          KindCase.CONFIRM_ADMIN);
+
+  /** With room for the rest of its frame. */
+  private static final int MOST_ROLES_BYTES = Limits.FRAME_BYTES - 1024;
+
   private final TrustAnchor anchor;
   private final EventLoopGroup group;
   private final AuthorityLine line;
   private final AtomicInteger drafts = new AtomicInteger();
+  private volatile boolean hasAskedForAChange;
 
   private AuthorityClient(TrustAnchor anchor, EventLoopGroup group, AuthorityLine line) {
     this.anchor = anchor;
@@ -107,7 +125,7 @@ public final class AuthorityClient implements AutoCloseable {
       }
       Certify.Builder certify = Certify.newBuilder();
       batch.forEach(claim -> certify.addApplicants(applicant(claim)));
-      asked.add(line.ask(AuthorityRequest.newBuilder().setCertify(certify)));
+      asked.add(line.ask(noted(AuthorityRequest.newBuilder().setCertify(certify))));
     }
     for (CompletableFuture<AuthorityLine.Answer> answer : asked) {
       issued.addAll(certificatesIn(AuthorityLink.await(answer).reply()));
@@ -152,7 +170,7 @@ public final class AuthorityClient implements AutoCloseable {
   /** Only the host that took the first part holds the draft, so no later part may go elsewhere. */
   private List<Ruling> sendPart(Orders.Builder part, AtomicReference<AuthorityLink> holder)
       throws IOException {
-    AuthorityRequest.Builder request = AuthorityRequest.newBuilder().setOrders(part);
+    AuthorityRequest.Builder request = noted(AuthorityRequest.newBuilder().setOrders(part));
     AuthorityLink link = holder.get();
     if (link != null) {
       return AuthorityLink.await(link.askPatiently(request)).getRulings().getRulingsList();
@@ -264,11 +282,15 @@ public final class AuthorityClient implements AutoCloseable {
 
   /** All or none. Gives the rotas that changed. */
   public List<Rota> listRoles(List<ListRole> roles) throws IOException {
-    return ask(
-            AuthorityRequest.newBuilder().setListRoles(ListRoles.newBuilder().addAllRoles(roles)))
-        .getDecreed()
-        .getRotasList()
-        .stream()
+    ListRoles all = ListRoles.newBuilder().addAllRoles(roles).build();
+    if (all.getSerializedSize() > MOST_ROLES_BYTES) {
+      throw new AuthorityRefusal(
+          "nothing was changed, because those shifts take over %d MiB. Split the file by roles, into %d or more"
+              .formatted(
+                  Limits.FRAME_BYTES >> 20,
+                  Math.ceilDiv(all.getSerializedSize(), MOST_ROLES_BYTES)));
+    }
+    return ask(AuthorityRequest.newBuilder().setListRoles(all)).getDecreed().getRotasList().stream()
         .map(it -> Rota.decode(it.toByteArray()))
         .toList();
   }
@@ -344,7 +366,19 @@ public final class AuthorityClient implements AutoCloseable {
   }
 
   private AuthorityReply ask(AuthorityRequest.Builder request) throws IOException {
-    return AuthorityLink.await(line.ask(request)).reply();
+    return AuthorityLink.await(line.ask(noted(request))).reply();
+  }
+
+  /** If so, a lost connection does not mean that nothing was changed. */
+  public boolean hasAskedForAChange() {
+    return hasAskedForAChange;
+  }
+
+  private AuthorityRequest.Builder noted(AuthorityRequest.Builder request) {
+    if (CHANGES.contains(request.getKindCase()) || request.getOrders().getApply()) {
+      hasAskedForAChange = true;
+    }
+    return request;
   }
 
   private static Applicant applicant(Certificate.Claims claims) {

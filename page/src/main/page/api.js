@@ -145,6 +145,8 @@ export function conversation(id) {
       }),
     /** @param {string} send */
     cancel: (send) => post(`${at}/cancel`, { send }),
+    /** @param {string} send @returns {Promise<Unsent>} */
+    unsent: (send) => get(`${at}/unsent`, { send }),
     /** @param {string} send */
     discard: (send) => post(`${at}/discard`, { send }),
     /** @param {string} send @param {Seen} seen @param {{ file?: PickedFile, dropsFile?: boolean }} [instead] of its own file */

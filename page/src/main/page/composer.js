@@ -1,10 +1,11 @@
 /** @import { Writing } from "./draft.js" */
-import { Draft, draftsIn, isBlank } from "./draft.js";
-import { redraw } from "./state.js";
+import * as api from "./api.js";
+import { Draft, draftsIn, isBlank, patientOf } from "./draft.js";
+import { redraw, state } from "./state.js";
 import { newestPart } from "./wards.js";
 
 /** @param {string} conversation @param {Row} row @returns {Excerpt} */
-export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, withdrawn, cautions }) => ({
+export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, withdrawn, patient, cautions }) => ({
   conversation,
   index,
   sender,
@@ -13,11 +14,15 @@ export const excerptOf = (conversation, { index, sender, at, text, file, current
   current,
   disowned,
   withdrawn,
+  patient,
   doubts: cautions.flatMap(({ brief }) => brief ?? []),
 });
 
 /** @param {Draft} draft */
 const isCorrection = ({ writing }) => writing.cites?.kind === "correction";
+
+/** @param {Latest} latest @returns {Partial<Writing>} */
+const basedOn = ({ standing, ...original }) => ({ original, cites: { ...standing, kind: "correction" } });
 
 /**
  * Which of a conversation's drafts this tab is writing in. A correction is written apart from the
@@ -62,14 +67,14 @@ export class Composer {
 
   /** As the conversation is opened. */
   takeUpLatest() {
-    const { setAside } = this;
+    const setAside = this.setAside.filter(({ writing }) => !writing.aside);
     const wanted = [setAside.findLast((draft) => !isCorrection(draft)), setAside.at(-1)];
     if (this.isIdle) for (const draft of wanted) if (draft) this.turnTo(draft);
   }
 
   /** @param {Draft} draft */
   turnTo(draft) {
-    if (draft.writing.sent) draft.change({ sent: undefined, problem: undefined });
+    if (draft.writing.sent || draft.writing.aside) draft.change({ sent: undefined, problem: undefined, aside: undefined });
     if (isCorrection(draft)) this.#correction = draft;
     else [this.#message, this.#correction] = [draft, undefined];
     redraw();
@@ -82,23 +87,41 @@ export class Composer {
   }
 
   /** @param {Latest} latest */
-  correct({ standing, text, urgent, file, patient }) {
+  correct(latest) {
+    const { standing, text, urgent, mentions } = latest;
     const begun = [this.draft, ...this.setAside].find((draft) => {
-      const { cites } = draft.writing;
+      const { cites, original } = draft.writing;
       const isSame = cites?.conversation === standing.conversation && cites.index === standing.index;
-      return isCorrection(draft) && isSame;
+      return isCorrection(draft) && isSame && `${original?.after ?? []}` === `${latest.after}`;
     });
     const draft = begun ?? new Draft(this.ward);
-    /** @type {Partial<Writing>} */
-    const start = { text, urgent, original: { text, urgent, file, patient } };
-    if (!begun) draft.change({ ...start, cites: { ...standing, kind: "correction" } });
+    if (!begun) draft.change({ text, urgent, mentions, ...basedOn(latest) });
+    this.turnTo(draft);
+  }
+
+  /**
+   * Puts what was not sent back in the box as its bubble showed it. A correction is now of the
+   * version that stands, which the box quotes.
+   * @param {Draft} draft @param {{ conversation: string, index: number }} [corrected]
+   */
+  async edit(draft, corrected) {
+    const latest = corrected && (await api.conversation(corrected.conversation).latest(corrected.index));
+    const { writing } = draft;
+    const patient = patientOf(writing);
+    if (latest?.withdrawn) {
+      draft.change({ patient, cites: undefined, original: undefined });
+      state.problem = "You withdrew the message that this corrected. If you send this, it is a new message.";
+    } else if (latest) {
+      draft.change({ patient: patient ?? null, urgent: writing.urgent || latest.urgent, ...basedOn(latest) });
+    }
     this.turnTo(draft);
   }
 
   /** As stopCiting, for a key that is easily pressed: a correction is only set aside. */
   stepBack() {
-    if (isCorrection(this.draft)) this.#correction = undefined;
-    else this.stopCiting();
+    if (!isCorrection(this.draft)) return this.stopCiting();
+    this.draft.change({ aside: true });
+    this.#correction = undefined;
     redraw();
   }
 

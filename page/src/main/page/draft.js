@@ -5,7 +5,7 @@ import * as api from "./api.js";
 import { newId } from "./ids.js";
 import { hasUnstoredFiles, isBeingStored, pick, storeFiles, unpick } from "./picked-files.js";
 import { explain } from "./problems.js";
-import { redraw, state } from "./state.js";
+import { isAtLevelTwo, redraw, state } from "./state.js";
 import { newestPart } from "./wards.js";
 
 const FILE_BYTES = 25 * 1024 * 1024;
@@ -24,9 +24,11 @@ const SLOW_MS = 200;
  * @property {PickedFile[]} files
  * @property {Cited} [cites]
  * @property {Person[]} [mentions] Those chosen from the list, some of whom may have been deleted again.
- * @property {Patient} [patient]
- * @property {{ text: string, urgent: boolean, file?: FileLabel, patient?: Patient }} [original] What a correction began as.
+ * @property {Patient | null} [patient] The user's own choice, which for a correction may be nobody.
+ * @property {Patient} [under] The conversation's patient when it was begun.
+ * @property {Pick<Latest, "text" | "urgent"> & Partial<Latest>} [original] What a correction began as.
  * @property {boolean} [dropsFile] Whether a correction withdraws the original's file.
+ * @property {boolean} [aside] Whether the user turned from it, so that only they bring it back.
  * @property {boolean} [sent] Whether Send has been pressed.
  * @property {string} [problem] Why the device did not take it.
  */
@@ -42,20 +44,39 @@ export const inheritedFile = ({ original, dropsFile, files }) =>
 export const isBlank = (writing) =>
   !writing.text.trim() && writing.files.length === 0 && !inheritedFile(writing);
 
-/** @param {Writing} writing */
-export const mentionedIn = ({ text, mentions = [] }) => mentions.filter(({ name }) => text.includes(`@${name}`));
+/** Deleting a name ends its mention. One that a program made without the name goes on. @param {Writing} writing */
+export function mentionedIn({ text, mentions = [], original }) {
+  const unnamed = original?.mentions?.filter(({ name }) => !original.text.includes(`@${name}`)) ?? [];
+  return mentions.filter(({ user, name }) => text.includes(`@${name}`) || unnamed.some((it) => it.user === user));
+}
+
+/** Whom it is about: this is what the box shows, and what is sent. @param {Writing} writing @param {Patient} [ofConversation] */
+export function patientOf({ patient, original, cites, under }, ofConversation) {
+  if (patient !== undefined) return patient ?? undefined;
+  return original ? original.patient : ((cites?.current ?? cites)?.patient ?? under ?? ofConversation);
+}
+
+/** @param {Patient} [one] @param {Patient} [other] */
+export const isSamePatient = (one, other) => one?.name === other?.name && one?.number === other?.number;
 
 /** The first line keeps its indent, as the others do. @param {string} text */
 const withoutBlankEnds = (text) => text.trimEnd().replace(/^\s*\n/, "");
 
 /** @param {Writing} writing */
-export const correctsNothing = ({ original, text, urgent, files, dropsFile, patient }) =>
-  original !== undefined &&
-  !patient &&
-  withoutBlankEnds(text) === withoutBlankEnds(original.text) &&
-  urgent === original.urgent &&
-  files.length === 0 &&
-  !dropsFile;
+export function correctsNothing(writing) {
+  const { original, text, urgent, files, dropsFile } = writing;
+  /** @param {Person[]} people */
+  const logins = (people = []) => `${people.map(({ user }) => user).sort()}`;
+  return (
+    original !== undefined &&
+    isSamePatient(patientOf(writing), original.patient) &&
+    logins(mentionedIn(writing)) === logins(original.mentions) &&
+    withoutBlankEnds(text) === withoutBlankEnds(original.text) &&
+    urgent === original.urgent &&
+    files.length === 0 &&
+    !dropsFile
+  );
+}
 
 /** By key, the last changed last. @type {Map<string, Draft>} */
 const drafts = new Map();
@@ -107,7 +128,9 @@ export class Draft {
 
   /** Whether anything of the user's own is in it. */
   get matters() {
-    return !isBlank(this.writing) && (this.writing.sent === true || !correctsNothing(this.writing));
+    const { sent, original, patient, urgent, strict, cites } = this.writing;
+    if (isBlank(this.writing)) return !original && Boolean(patient || urgent || strict || cites?.patient);
+    return sent === true || !correctsNothing(this.writing);
   }
 
   get isKept() {
@@ -117,6 +140,7 @@ export class Draft {
   /** @param {Partial<Writing>} changes */
   change(changes) {
     this.writing = { ...this.writing, ...changes, id: newId() };
+    this.#pinPatient();
     drafts.delete(this.key);
     drafts.set(this.key, this);
     clearTimeout(this.#pause);
@@ -147,6 +171,7 @@ export class Draft {
 
   /** @param {string} to the part on screen @param {Seen} seen */
   async send(to, seen) {
+    if (!this.writing.sent) this.#pinPatient();
     this.writing = { ...this.writing, sent: true, problem: undefined };
     this.delivery = "quick";
     const slowness = setTimeout(() => {
@@ -211,12 +236,13 @@ export class Draft {
         strict,
         files,
         mentions: mentionedIn(writing),
-        patient: writing.patient,
+        patient: isAtLevelTwo() ? patientOf(writing) : undefined,
         cites: cites && {
           kind: cites.kind,
           conversation: cites.conversation,
           index: cites.index,
           dropsFile,
+          after: writing.original?.after,
         },
         ...seen,
       });
@@ -228,6 +254,12 @@ export class Draft {
       this.doubtful ||= offered && !(error instanceof api.ApiError && error.isRefusal);
       this.writing = { ...writing, problem: explain(error) };
     }
+  }
+
+  /** Words stay with the patient under whom they were begun, whatever becomes of the title. */
+  #pinPatient() {
+    const now = state.conversations.get(newestPart(this.conversation))?.patient;
+    this.writing = { ...this.writing, under: isBlank(this.writing) ? undefined : (this.writing.under ?? now) };
   }
 
   #toKeep() {

@@ -263,16 +263,18 @@ export class OpenConversation {
   async #sendUnlessItStands(draft) {
     const { id, cites } = draft.writing;
     if (!cites) return;
-    const { settled, text, urgent, file } = await api.conversation(cites.conversation).latest(cites.index);
+    const original = await api.conversation(cites.conversation).latest(cites.index);
     if (draft.writing.id !== id || draft.writing.sent) return;
-    if (settled && correctsNothing({ ...draft.writing, original: { text, urgent, file } }))
+    if (original.settled && correctsNothing({ ...draft.writing, original }))
       state.problem = "You have changed nothing, so no correction was sent.";
     else this.#send(draft);
   }
 
   /** Starts from what I last wrote of it, so that a withdrawn dose cannot come back. @param {string} part @param {number} index */
   async correct(part, index) {
-    this.composer.correct(this.#latestOnScreen(part, index) ?? (await api.conversation(part).latest(index)));
+    const latest = this.#latestOnScreen(part, index) ?? (await api.conversation(part).latest(index));
+    if (latest.withdrawn) state.problem = "You have withdrawn that message.";
+    else this.composer.correct(latest);
   }
 
   /** Known at once, so that the first keys go into the correction. @param {string} part @param {number} index @returns {Latest | undefined} */
@@ -284,8 +286,8 @@ export class OpenConversation {
       draftsIn(this.composer.ward).some(({ delivery, writing }) => delivery && writing.cites?.kind === "correction");
     if (!row || isWriting) return undefined;
     if (row.current) return this.#latestOnScreen(row.current.conversation, row.current.index);
-    const { text, urgent, file, patient } = row;
-    return { standing: excerptOf(part, row), text, urgent, file, patient, settled: false };
+    const { text, urgent, file, patient, mentions, withdrawn } = row;
+    return { standing: excerptOf(part, row), text, urgent, file, patient, mentions, withdrawn, after: [], settled: false };
   }
 
   async #loadEarlier() {

@@ -58,6 +58,8 @@ interface Excerpt {
   current?: Excerpt;
   disowned: boolean;
   withdrawn: boolean;
+  /** Its text names them too. */
+  patient?: Patient;
   /** Other reasons not to act on it as it stands, each a short sentence. */
   doubts: string[];
 }
@@ -69,6 +71,10 @@ interface Latest {
   urgent: boolean;
   file?: FileLabel;
   patient?: Patient;
+  mentions: Person[];
+  withdrawn: boolean;
+  /** The sends of its versions that are on their way. */
+  after: string[];
   /** Whether no other version can be on its way. */
   settled: boolean;
 }
@@ -98,6 +104,8 @@ interface Unanswered extends Excerpt {
 interface Summary {
   id: string;
   title: string;
+  /** The title without its patient, who may not be that of an older message. */
+  name: string;
   direct: boolean;
   head: number;
   /** The entry before the first unread message. */
@@ -230,6 +238,16 @@ interface Outgoing {
   /** Whether its file has yet to be saved. */
   awaitsFile: boolean;
   percentSaved: number;
+  /** Whether the box can take it back. */
+  editable: boolean;
+}
+
+/** The rest of an Outgoing, with the place of the message that it cites. */
+interface Unsent {
+  strict: boolean;
+  mentions: Person[];
+  conversation?: string;
+  index?: number;
 }
 
 /** A file that the user has attached, under the key that its bytes are kept by. */
@@ -260,7 +278,7 @@ interface Detail {
   cautions: string[];
   /** The other conversations in which admins have continued the same ward. */
   rivals: string[];
-  waitingFor: ("RELAY" | "BACKLOG" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "WITNESS" | "SECOND_WITNESS" | "RECORD" | "DECREE" | "REVOCATION_LIST" | "DISK_SPACE" | "OPERATOR" | "SUCCESSOR")[];
+  waitingFor: ("RELAY" | "BACKLOG" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "WITNESS" | "RECORD" | "DECREE" | "REVOCATION_LIST" | "DISK_SPACE" | "OPERATOR" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
   /** The on-call role that it is with. */
@@ -334,7 +352,7 @@ interface Row {
   cautions: Caution[];
   /** It is a withdrawal, or a version before one. */
   withdrawn: boolean;
-  mentionsMe: boolean;
+  mentions: Person[];
   patient?: Patient;
 }
 
@@ -390,7 +408,7 @@ interface NewMessage extends Seen {
   strict?: boolean;
   mentions?: Person[];
   patient?: Patient;
-  cites?: { kind: CitationKind; conversation?: string; index: number; dropsFile?: boolean };
+  cites?: { kind: CitationKind; conversation?: string; index: number; dropsFile?: boolean; after?: string[] };
   /** Each goes in a message of its own, once its bytes have followed. */
   files?: PickedFile[];
   /** The key of the draft that it was. */

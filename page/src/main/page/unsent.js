@@ -13,8 +13,8 @@ export const hasUrgentUnsent = ({ id, urgentUnsent }) =>
   urgentUnsent > 0 || failedIn(id).some(({ writing }) => writing.urgent);
 
 /** @param {import("./draft.js").Writing} writing */
-export const previewOf = ({ text, files, original }) =>
-  text.trim() || (files[0] ?? original?.file)?.name || "";
+export const previewOf = ({ text, files, original, patient }) =>
+  text.trim() || (files[0] ?? original?.file)?.name || patient?.name || "";
 
 /** @param {string} id */
 export function draftPreview(id) {

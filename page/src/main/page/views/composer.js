@@ -1,18 +1,19 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 /** @import { Cited, Draft } from "../draft.js" */
 /** @import { IconName } from "../parts.js" */
-import { choosePatient, patientTag } from "../dialogs/patient.js";
-import { inheritedFile, isBlank } from "../draft.js";
+import { choosePatient } from "../dialogs/patient.js";
+import { inheritedFile, isBlank, mentionedIn } from "../draft.js";
 import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
 import { html, keyed, live, nothing, ref, repeat } from "../lit.js";
 import { upToDate } from "../quotes.js";
 import { isAtLevelTwo } from "../state.js";
 import { previewOf } from "../unsent.js";
-import { nameOf } from "../words.js";
+import { nameOf, names } from "../words.js";
 import { fileLabel } from "./attachment.js";
 import { icon, iconButton, inputOf } from "../parts.js";
 import { mentionKey, mentionList } from "./mentions.js";
-import { quoted } from "./quotation.js";
+import { patientCautions, patientLine } from "./patient-line.js";
+import { numberAt, quoted } from "./quotation.js";
 import { directed } from "./text.js";
 
 const BOUNCE_MS = 500;
@@ -91,7 +92,7 @@ export function composer(open) {
       @submit=${(/** @type {Event} */ event) => send(open, event)}
     >
       <div class="extras">
-        ${draftsAside(open, open.composer.setAside)}
+        ${patientLine(open)} ${patientCautions(open)} ${draftsAside(open, open.composer.setAside)}
         ${writing.cites ? citing(open, writing.cites) : nothing}
         ${inherited ? attached(inherited, () => draft.change({ dropsFile: true })) : nothing}
         ${repeat(
@@ -99,7 +100,7 @@ export function composer(open) {
           ({ key }) => key,
           (file) => attached(file, () => draft.detach(file)),
         )}
-        ${patientLine(open)} ${mentionList(open)}
+        ${mentionsLine(draft)} ${mentionList(open)}
       </div>
       ${textBox(draft, onKey)}
       <div class="tools">
@@ -130,13 +131,13 @@ export function composer(open) {
   `;
 }
 
-/** @param {OpenConversation} open */
-function patientLine({ summary, composer: { draft } }) {
-  const own = draft.writing.patient;
-  const patient = own ?? draft.writing.original?.patient ?? summary.patient;
-  if (!patient) return nothing;
+/** Words that only look like a mention alert nobody. @param {Draft} draft */
+function mentionsLine(draft) {
+  const mentioned = mentionedIn(draft.writing);
+  if (mentioned.length === 0) return nothing;
   return html`<div class="extra">
-    ${patientTag(patient)}${own ? iconButton("close", "Remove the patient", () => draft.change({ patient: undefined })) : nothing}
+    <p class="label mention">@ Mentions ${names(mentioned)}</p>
+    ${iconButton("close", "Mention nobody", () => draft.change({ mentions: [] }))}
   </div>`;
 }
 
@@ -161,7 +162,7 @@ export const draftsAside = (open, drafts) =>
       };
       return html`<div class="extra aside">
         <p class="quote">
-          <b>${cites?.kind === "correction" ? `Unfinished correction of #${cites.index}` : "Draft"}</b>
+          <b>${cites?.kind === "correction" ? `Unfinished correction of ${numberAt(cites)}` : "Draft"}</b>
           <span class="quoted">${directed(previewOf(draft.writing))}</span>
         </p>
         ${open.canWrite ? html`<button type="button" class="link" @click=${resume}>Continue</button>` : nothing}
@@ -198,12 +199,12 @@ function toggle(draft, option, symbol, label, hint) {
 
 /** @param {OpenConversation} open @param {Cited} cites */
 function citing({ composer }, cites) {
-  const { kind, index, sender } = cites;
+  const { kind, sender } = cites;
   return html`
     <div class="extra">
       <p class="quote">
         <b
-          >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
+          >${kind === "correction" ? `Correcting ${numberAt(cites)}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
         >
         ${quoted(upToDate(cites))}
       </p>

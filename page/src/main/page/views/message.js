@@ -48,7 +48,7 @@ function article(open, row, look) {
     corrected: row.current !== undefined,
     "file-stands": row.fileStands,
     disowned: row.disowned,
-    "mentions-me": row.mentionsMe,
+    "mentions-me": row.mentions.some(isMe),
   };
   const classes = Object.entries(marks).flatMap(([name, on]) => (on ? name : []));
   return html`
@@ -83,13 +83,19 @@ function contents(open, row) {
   if (row.withdrawn) return withdrawn(row);
   return html`
     ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
-    ${row.mentionsMe ? html`<p class="label mention">@ Mentions you</p>` : nothing}
+    ${mentions(row)}
     ${row.patient ? patientTag(row.patient) : nothing}
     ${row.answers ? citation(open, row.answers) : nothing}
     ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
     ${current ? quotation(current, `Corrected in #${current.index}${current.conversation === open.id ? "" : ", across the restore,"} to`, quoted(current)) : nothing}
   `;
+}
+
+/** For its author too, who cannot otherwise tell a mention from words that look like one. @param {Row} row */
+function mentions({ sender, mentions: all }) {
+  const whom = all.some(isMe) ? "you" : isMe(sender) && all.length > 0 ? names(all) : "";
+  return whom ? html`<p class="label mention">@ Mentions ${whom}</p>` : nothing;
 }
 
 /** @param {Row} row */

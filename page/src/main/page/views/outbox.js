@@ -2,8 +2,9 @@
 // below it wherever it is scrolled to.
 
 /** @import { OpenConversation } from "../open-conversation.js" */
+import * as api from "../api.js";
 import { patientTag } from "../dialogs/patient.js";
-import { Draft, draftsIn, inheritedFile, pickAll } from "../draft.js";
+import { Draft, draftsIn, inheritedFile, patientOf, pickAll } from "../draft.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing, repeat } from "../lit.js";
 import { storeFiles } from "../picked-files.js";
@@ -138,28 +139,30 @@ function refused(open, send) {
   const again = send.lacksFile
     ? attachAgain(open, send)
     : choice("Send again", () => open.api.resend(send.id, open.testify()));
+  // The words need not wait for a file that was not saved.
+  const withoutFile = choice("Send without the file", () => open.api.resend(send.id, open.testify(), { dropsFile: true }));
   return unsaved(
     "refused",
     send,
     html`<span role="alert"><b>Not sent.</b> ${send.reason}</span>
       ${open.canWrite ? again : nothing}
-      ${open.canWrite && send.awaitsFile && send.text ? withoutFile(open, send) : nothing}
+      ${open.canWrite && send.awaitsFile && send.text ? withoutFile : nothing}
+      ${open.canWrite && send.editable ? choice("Edit", () => edit(open, send)) : nothing}
       ${choice("Discard", () => open.api.discard(send.id))}`,
   );
 }
 
-/** The words need not wait for a file that was not saved. @param {OpenConversation} open @param {Outgoing} send */
-function withoutFile(open, { id, text, urgent, patient, cites }) {
-  const edit = async () => {
-    const draft = new Draft(open.id);
-    draft.change({ text, urgent, patient });
-    open.composer.turnTo(draft);
-    focusComposer();
-    await draft.saveNow();
-    await open.api.discard(id);
-  };
-  return html`${choice("Send without the file", () => open.api.resend(id, open.testify(), { dropsFile: true }))}
-  ${cites ? nothing : choice("Edit", edit)}`;
+/** @param {OpenConversation} open @param {Outgoing} send */
+async function edit(open, { id, text, urgent, patient, cites, file, awaitsFile }) {
+  const { strict, mentions, conversation = "", index = 0 } = await open.api.unsent(id);
+  const answered = cites === "reply" ? await api.conversation(conversation).excerpt(index) : undefined;
+  const draft = new Draft(open.id);
+  const dropsFile = !file || awaitsFile;
+  draft.change({ text, urgent, strict, patient, mentions, dropsFile, cites: answered && { ...answered, kind: "reply" } });
+  await open.composer.edit(draft, cites === "correction" ? { conversation, index } : undefined);
+  focusComposer();
+  await draft.saveNow();
+  await open.api.discard(id);
 }
 
 /** @param {OpenConversation} open @param {Outgoing} send */
@@ -182,6 +185,7 @@ function attachAgain(open, send) {
 /** @param {Draft} draft */
 const contentsOf = ({ writing }) => ({
   ...writing,
+  patient: patientOf(writing),
   file: writing.files[0] ?? inheritedFile(writing),
   cites: writing.cites?.kind,
 });
@@ -191,7 +195,8 @@ const delivering = (draft) => unsaved("pending", contentsOf(draft), html`${icon(
 
 /** @param {OpenConversation} open @param {Draft} draft */
 function failed(open, draft) {
-  const { problem = "The page closed before it could go." } = draft.writing;
+  const { problem = "The page closed before it could go.", cites } = draft.writing;
+  const corrected = cites?.kind === "correction" ? cites : undefined;
   const verdict = draft.doubtful
     ? html`<b>Not confirmed.</b> ${problem} Sending it again cannot post it twice.`
     : html`<b>Not sent.</b> ${problem}`;
@@ -200,7 +205,7 @@ function failed(open, draft) {
     contentsOf(draft),
     html`<span role="alert">${verdict}</span>
       ${open.canWrite ? choice("Send again", () => draft.send(open.id, open.testify())) : nothing}
-      ${open.canWrite && !draft.doubtful ? choice("Edit", () => open.composer.turnTo(draft)) : nothing}
+      ${open.canWrite && !draft.doubtful ? choice("Edit", () => open.composer.edit(draft, corrected)) : nothing}
       ${choice("Discard", () => draft.discard())}`,
   );
 }

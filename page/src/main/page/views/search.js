@@ -96,7 +96,7 @@ function hit({ conversation, excerpt, marks, sought }) {
     <li>
       <button class="line hit" @click=${open}>
         ${conversationAvatar(summary)}
-        <bdi class="title">${summary.title}</bdi>
+        <bdi class="title">${summary.name}</bdi>
         <time>${timeOrDate(excerpt.at)}</time>
         <span class="preview"
           ><bdi>${excerpt.sender.name}</bdi>:

@@ -4,6 +4,7 @@ import { onCall } from "../dialogs/on-call.js";
 import { records } from "../dialogs/records.js";
 import { useSpareKey } from "../dialogs/spare-keys.js";
 import { thisDevice } from "../dialogs/this-device.js";
+import { isSamePatient } from "../draft.js";
 import { host } from "../host.js";
 import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
@@ -149,7 +150,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
 
 /** @param {Summary} summary @param {number} unsent @param {string | undefined} draft */
 function preview(
-  { alarm, hindrance, pending, went, toAcknowledge: [urgent], last, direct, left },
+  { alarm, hindrance, pending, went, toAcknowledge: [urgent], last, direct, left, patient },
   unsent,
   draft,
 ) {
@@ -163,7 +164,7 @@ function preview(
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;
   if (urgent)
-    return firstLine(html`${icon("urgent")} <bdi>${directed(urgent.text)}</bdi>`, "urgent");
+    return firstLine(html`${icon("urgent")} <bdi>${directed(under(patient, urgent).text)}</bdi>`, "urgent");
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
@@ -172,8 +173,12 @@ function preview(
   if (left) return html`<span class="preview">You are no longer in it</span>`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  return firstLine(html`${author}<bdi>${quoted(last)}</bdi>`);
+  return firstLine(html`${author}<bdi>${quoted(under(patient, last))}</bdi>`);
 }
+
+/** The line is too short to name its title's patient again. @param {Patient | undefined} patient @param {Excerpt} excerpt */
+const under = (patient, excerpt) =>
+  patient && isSamePatient(patient, excerpt.patient) ? { ...excerpt, text: excerpt.text.replace(/^\[.*?\] /, "") } : excerpt;
 
 /** @param {unknown} words */
 const firstLine = (words, look = "") => html`<span class="preview ${look}"><span class="first-line">${words}</span></span>`;

@@ -43,6 +43,9 @@ export const isBackFor = (purpose) => attempt?.purpose === purpose;
 export async function finishSigningIn() {
   const { purpose, verifier } = attempt ?? {};
   attempt = null;
+  // The provider has let them in, even if Chainmail now does not.
+  if (purpose === "shared-pc" && answer.has("code"))
+    localStorage.setItem(SESSION, JSON.stringify({ sealed: "", owed: true }));
   const { user, invitation, session } = await post("finish-sign-in", {
     redirect,
     verifier,
@@ -55,13 +58,14 @@ export async function finishSigningIn() {
   return { user, invitation };
 }
 
-/** @returns {{ sealed: string, tries?: number } | null} */
+/** @returns {{ sealed: string, tries?: number, owed?: boolean } | null} */
 function keptSession() {
   return JSON.parse(localStorage.getItem(SESSION) ?? "null");
 }
 
 function isSignOutInDoubt() {
-  return Boolean(keptSession()?.tries);
+  const kept = keptSession();
+  return Boolean(kept?.tries || kept?.owed);
 }
 
 /** Whether the tab leaves. A session that cannot be ended must not keep the next person out. */
@@ -100,8 +104,12 @@ export const signOutWarning = () =>
     : nothing;
 
 /** The tab goes to the provider once it has cleared its storage and started afresh. */
-export const oweSignOut = () =>
+export function oweSignOut() {
+  const kept = keptSession();
+  // The tab may be closed first.
+  if (kept) localStorage.setItem(SESSION, JSON.stringify({ ...kept, owed: true }));
   addEventListener("pagehide", () => sessionStorage.setItem(NEXT, "sign-out"));
+}
 
 /** Takes the next step, if the page has loaded between two. If that fails, the next sign-in does it. */
 export async function resumeAtProvider() {

@@ -94,9 +94,16 @@ const withSpareKey = (verb) => html`
   }
 `;
 
+/** What an old key opened before the trip to the provider was only in memory. */
+const oldKeyHint = () =>
+  html`<p class="hint">
+    If you left unsent text here and your spare key has changed since, give the old one first, even if you just did.
+  </p>`;
+
 const secondStep = () => html`
   <h1>Hello, ${vouched?.user}</h1>
   <p>Your spare key opens your messages.</p>
+  ${lockedStays().some(({ keptUntil, expiresAt }) => keptUntil !== expiresAt) ? oldKeyHint() : nothing}
   ${withSpareKey("Continue")}
   <button class="link" @click=${makePasskey}>I have none: make a passkey</button>
   <button class="link" @click=${startOver}>Cancel</button>

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
@@ -53,6 +54,10 @@ public final class TestAuthority {
 
   RecordsPolicy naming(UserId keeper) {
     return RecordsPolicy.issue(1, Optional.of(keeper), false, key);
+  }
+
+  void raise(Level level) {
+    revoked.add(level.signedBy(key));
   }
 
   void revoke(Certificate device) {

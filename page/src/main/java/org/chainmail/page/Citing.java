@@ -1,12 +1,18 @@
 package org.chainmail.page;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
 import org.chainmail.client.text.Legible;
@@ -36,12 +42,7 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
         call.request().number("index"),
         call,
         message -> {
-          List<Content> unsent = new ArrayList<>();
-          part.unsent().stream()
-              .filter(send -> !(send.outcome() instanceof Outcome.Refused))
-              .forEach(send -> Content.in(send.payload()).ifPresent(unsent::add));
-          unsent.addAll(uploading(part));
-          Latest latest = readings.of(part.id()).latest(message, unsent);
+          Latest latest = latest(message);
           Message standing = latest.standing();
           Content next =
               part.written(Content.of("").correcting(standing), readings::of, uploading(part));
@@ -56,8 +57,58 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
                   next.urgent(),
                   fileToCome(part, latest, next),
                   Excerpts.patientOf(next),
+                  people.of(next.mentioned()),
+                  latest.unsent().isEmpty()
+                      ? standing.content().filter(Content::isWithdrawn).isPresent()
+                      : latest.unsent().getLast().isWithdrawn(),
+                  onTheirWay(message).stream().map(SendId::toString).toList(),
                   latest.isSettled() && session.isOnline()));
         });
+  }
+
+  Latest latest(Message anyVersion) {
+    return readings
+        .of(anyVersion.conversation())
+        .latest(anyVersion, List.copyOf(unsentBeside(anyVersion).values()));
+  }
+
+  /** The sends of its further versions that may yet land. */
+  List<SendId> onTheirWay(Message anyVersion) {
+    List<Content> versions = latest(anyVersion).unsent();
+    Map<SendId, Content> unsent = unsentBeside(anyVersion);
+    return unsent.keySet().stream().filter(id -> versions.contains(unsent.get(id))).toList();
+  }
+
+  private Map<SendId, Content> unsentBeside(Message message) {
+    ConversationCore part = session.device().conversation(message.conversation());
+    Map<SendId, Content> unsent = new LinkedHashMap<>();
+    for (Unsent send : part.unsent()) {
+      if (!(send.outcome() instanceof Outcome.Refused)) {
+        Content.in(send.payload()).ifPresent(content -> unsent.put(send.id(), content));
+      }
+    }
+    moving(part).forEach(it -> unsent.put(it.id(), it.content().awaitingItsFile()));
+    return unsent;
+  }
+
+  /**
+   * Refuses a correction whose box was filled from anything but the last version.
+   *
+   * @param after the versions that were on their way then
+   */
+  void requireUnchanged(Message base, List<SendId> after) {
+    Message standing = latest(base).standing();
+    List<SendId> unsent = onTheirWay(base);
+    Predicate<SendId> isSaved =
+        id -> session.device().outcome(id).filter(Outcome.Saved.class::isInstance).isPresent();
+    boolean stands =
+        standing.hash().equals(base.hash())
+            || standing.letter().map(Letter::id).filter(after::contains).isPresent();
+    if (!stands
+        || !after.containsAll(unsent)
+        || !after.stream().allMatch(isSaved.or(unsent::contains))) {
+      throw new Problem(409, Outboxes.inPlainWords(Refusal.CORRECTED_SINCE));
+    }
   }
 
   /** Gives a draft of a correction its place after all that the user has written so far. */

@@ -68,6 +68,7 @@ record Excerpts(Annotations annotations, People people) {
         message.atMillis(),
         message.disowned(),
         message.content().filter(Content::isWithdrawn).isPresent(),
+        message.content().map(Excerpts::patientOf).orElse(null),
         Caution.doubtsAbout(message, annotations).stream()
             .flatMap(doubt -> doubt.brief().stream())
             .toList(),

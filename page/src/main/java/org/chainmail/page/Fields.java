@@ -54,6 +54,11 @@ public final class Fields {
     return list(name).stream().map(value -> asText(name, value)).toList();
   }
 
+  /** None if it is left out. */
+  List<String> optionalTexts(String name) {
+    return get(name).isPresent() ? texts(name) : List.of();
+  }
+
   public Optional<Fields> object(String name) {
     return get(name).map(value -> asObject(name, value));
   }

@@ -98,7 +98,8 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
         percentSaved,
         null,
         null,
-        send.cites());
+        send.cites(),
+        send.editable());
   }
 
   private static Shown.Outgoing unsent(Unsent unsent, Content content) {
@@ -128,7 +129,11 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
         0,
         landed == null ? null : landed.index(),
         landed == null ? null : landed.part().toString(),
-        content.cites().map(cited -> Shown.word(cited.kind())).orElse(null));
+        content.cites().map(cited -> Shown.word(cited.kind())).orElse(null),
+        // The box cannot hold a file that has been saved, unless a correction only keeps it.
+        !content.text().isEmpty()
+            && (content.file().isEmpty()
+                || content.version().filter(it -> !it.choosesFile()).isPresent()));
   }
 
   private static String whyItWent(Refusal stop) {
@@ -141,6 +146,10 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
     return switch (reason) {
       case POSITION_TAKEN -> "Something new arrived first. Read it, then decide.";
       case EXPIRED -> "It could not go in time. Check that it still applies.";
+      case CORRECTED_SINCE ->
+          "The message has been corrected or withdrawn since you began this. Read it again first.";
+      case PATIENT_CHANGED ->
+          "The conversation's patient has changed since you wrote this. Check whom it is about.";
       case CANCELLED -> "You cancelled it.";
       case EARLIER_SEND_VOIDED -> "The message before it was not sent either.";
       default -> "That is because " + reason.explanation() + ".";

@@ -105,6 +105,7 @@ final class Presenter {
     return new Shown.Summary(
         id.toString(),
         titles.of(summary),
+        Patient.titleWithout(titles.of(summary)),
         summary.partner().isPresent(),
         titles.replacement(summary).map(ConversationId::toString).orElse(null),
         summary.shown(),

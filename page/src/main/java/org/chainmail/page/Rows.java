@@ -147,7 +147,7 @@ final class Rows {
             message.timing() == Message.Timing.ON_TIME ? null : message.arrivedAtMillis(),
             cautions(message),
             content.isWithdrawn(),
-            content.mentioned().contains(me),
+            people.of(content.mentioned()),
             Excerpts.patientOf(content));
     return new Shown.Row(
         message.index(),

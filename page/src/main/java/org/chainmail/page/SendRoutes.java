@@ -5,17 +5,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.ConversationCore;
-import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
@@ -30,6 +30,7 @@ record SendRoutes(
   void addTo(Routes routes) {
     routes.post("send", this::send);
     routes.post("resend", this::resend);
+    routes.get("unsent", this::describeUnsent);
     routes.post("withdraw", this::withdraw);
     routes.post("cancel", this::cancel);
     routes.post("discard", this::discard);
@@ -38,12 +39,9 @@ record SendRoutes(
 
   private void send(ConversationCore conversation, Call call) {
     Fields message = call.request().json();
-    Content words =
-        Content.of(message.text("text"))
-            .mentioning(
-                message.objects("mentions").stream()
-                    .map(it -> new UserId(it.text("user")))
-                    .toList());
+    List<UserId> mentions =
+        message.objects("mentions").stream().map(it -> new UserId(it.text("user"))).toList();
+    Content words = Content.of(message.text("text")).mentioning(mentions);
     Content plain = message.patient().map(words::about).orElse(words);
     Content content = message.flag("urgent") ? plain.asUrgent() : plain;
     Fields cited = message.object("cites").orElse(null);
@@ -61,7 +59,13 @@ record SendRoutes(
           index,
           call,
           original -> {
-            Content draft = content.correcting(original);
+            if (!unfinished.wasSent(idOf(message))) {
+              citing.requireUnchanged(original, seenVersions(message));
+            }
+            Content draft =
+                citing
+                    .written(conversation, content.correcting(original))
+                    .taggedOnly(message.patient(), mentions);
             boolean replacesFile = cited.flag("dropsFile") || !message.objects("files").isEmpty();
             post(conversation, message, replacesFile ? draft.withoutFile() : draft, call);
           });
@@ -96,7 +100,12 @@ record SendRoutes(
           if (!own.author().equals(session.user())) {
             throw Problem.badRequest("Only its author can withdraw a message.");
           }
-          post(conversation, asked, Content.withdrawing(own), call);
+          SendOptions options = optionsOf(conversation, asked);
+          if (!unfinished.wasSent(options.id().orElseThrow())) {
+            Content withdrawal = Content.withdrawing(citing.latest(own).standing());
+            sendNow(conversation, withdrawal, options, citing.onTheirWay(own));
+          }
+          call.done();
         });
   }
 
@@ -110,29 +119,49 @@ record SendRoutes(
 
   /** Its draft goes in the same commit, so that no tab can send it again. */
   private void post(ConversationCore conversation, Fields message, Content content, Call call) {
-    SendId id =
-        message.optionalText("id").map(SendId::parse).orElseGet(session.device()::newSendId);
     List<PickedFile> files = message.objects("files").stream().map(PickedFile::in).toList();
     var _ = content.toPayload(); // What is too long is refused before any file is kept.
-    SendOptions options =
-        sight(conversation, message)
-            .declareIn(SendOptions.DEFAULT.withStrict(message.flag("strict")).withId(id));
-    if (!unfinished.wasSent(id) && files.isEmpty()) {
-      sendNow(conversation, content, options);
-    } else if (!unfinished.wasSent(id)) {
-      postFiles(conversation.id(), citing.written(conversation, content), files, options);
+    SendOptions options = optionsOf(conversation, message);
+    if (!unfinished.wasSent(options.id().orElseThrow())) {
+      if (files.isEmpty()) {
+        sendNow(conversation, content, options, seenVersions(message));
+      } else {
+        uploads.start(
+            withFiles(conversation.id(), citing.written(conversation, content), files, options),
+            seenVersions(message));
+      }
     }
     message.optionalText("draft").ifPresent(unfinished::removeDraft);
     call.answer(new Shown.DraftChange(unfinished.draftsRevision(), false));
   }
 
-  private void sendNow(ConversationCore conversation, Content content, SendOptions options) {
-    Payload payload = citing.written(conversation, content).toPayload();
-    uploads.onOvertakenBy(conversation.send(payload, options, SendWatcher.NONE), conversation);
+  private SendId idOf(Fields message) {
+    return message.optionalText("id").map(SendId::parse).orElseGet(session.device()::newSendId);
+  }
+
+  private SendOptions optionsOf(ConversationCore conversation, Fields message) {
+    return sight(conversation, message)
+        .declareIn(SendOptions.DEFAULT.withStrict(message.flag("strict")).withId(idOf(message)));
+  }
+
+  /** Those that were on their way when a correction was begun. */
+  private static List<SendId> seenVersions(Fields message) {
+    return message.object("cites").stream()
+        .flatMap(cited -> cited.optionalTexts("after").stream())
+        .map(SendId::parse)
+        .toList();
+  }
+
+  private void sendNow(
+      ConversationCore conversation, Content content, SendOptions options, List<SendId> alsoSeen) {
+    SendId id =
+        AsWritten.send(
+            session, conversation, citing.written(conversation, content), options, alsoSeen);
+    uploads.onOvertakenBy(id, conversation);
   }
 
   /** A message holds one file, so further files follow in messages of their own. */
-  private void postFiles(
+  private List<WaitingMessage> withFiles(
       ConversationId conversation, Content content, List<PickedFile> files, SendOptions options) {
     Content further = content.patient().map(Content.of("")::about).orElse(Content.of(""));
     List<WaitingMessage> messages = new ArrayList<>();
@@ -146,7 +175,7 @@ record SendRoutes(
               first ? options : options.withId(session.device().newSendId()),
               new WaitingMessage.Moving()));
     }
-    uploads.start(messages);
+    return messages;
   }
 
   private static Citation.Kind kindOf(String word) {
@@ -172,11 +201,21 @@ record SendRoutes(
                     () ->
                         Problem.badRequest("Only the program that wrote that can send it again."));
         SendOptions options = SendOptions.DEFAULT.withStrict(unsent.strict()).withId(id.next());
-        sendNow(conversation, content, sight.declareIn(options));
+        sendNow(conversation, content, sight.declareIn(options), seenVersions(conversation, id));
         conversation.dismiss(id);
       }
     }
     call.done();
+  }
+
+  /** Those that a send's author saw, each of which may also have been sent again. */
+  private static List<SendId> seenVersions(ConversationCore conversation, SendId send) {
+    return conversation.conditionsOf(send).stream()
+        .flatMap(
+            it -> it instanceof Condition.Stands base ? base.alsoSeen().stream() : Stream.empty())
+        .flatMap(id -> Stream.of(id, id.next()))
+        .distinct()
+        .toList();
   }
 
   /** The page may give another file in the place of its own, or none. */
@@ -191,11 +230,35 @@ record SendRoutes(
                   citing.written(conversation, message.content()),
                   asked.object("file").map(PickedFile::in).or(message::file),
                   options,
-                  message.state())));
+                  message.state())),
+          List.of());
     } else {
-      sendNow(conversation, message.content(), options.withId(message.id().next()));
+      sendNow(conversation, message.content(), options.withId(message.id().next()), List.of());
       unfinished.remove(message);
     }
+  }
+
+  /** What the box needs to take a refused message back, beyond what its bubble shows. */
+  private void describeUnsent(ConversationCore conversation, Call call) {
+    SendId id = SendId.parse(call.request().text("send"));
+    Optional<WaitingMessage> waiting = unfinished.message(id);
+    Optional<Unsent> queued =
+        conversation.unsent().stream().filter(it -> it.id().equals(id)).findAny();
+    Content content =
+        waiting
+            .map(WaitingMessage::content)
+            .or(() -> queued.flatMap(it -> Content.in(it.payload())))
+            .orElseThrow(() -> Problem.notFound("That message is no longer waiting."));
+    Optional<Place> cited = content.cites().map(it -> AsWritten.placeOf(it, conversation));
+    call.answer(
+        new Shown.Unsent(
+            waiting
+                .map(it -> it.options().strict())
+                .or(() -> queued.map(Unsent::strict))
+                .orElseThrow(),
+            citing.people().of(content.mentioned()),
+            cited.map(it -> it.part().toString()).orElse(null),
+            cited.map(Place::index).orElse(null)));
   }
 
   private Sight sight(ConversationCore conversation, Fields seen) {

@@ -24,6 +24,7 @@ final class Shown {
       long at,
       boolean disowned,
       boolean withdrawn,
+      @Nullable Patient patient,
       List<String> doubts,
       @Nullable Excerpt current) {}
 
@@ -33,6 +34,9 @@ final class Shown {
       boolean urgent,
       @Nullable FileLabel file,
       @Nullable Patient patient,
+      List<Person> mentions,
+      boolean withdrawn,
+      List<String> after,
       boolean settled) {}
 
   record Unanswered(Excerpt inline, int acknowledged, List<Person> outstanding) {}
@@ -40,6 +44,7 @@ final class Shown {
   record Summary(
       String id,
       String title,
+      String name,
       boolean direct,
       @Nullable String replacedBy,
       long head,
@@ -128,7 +133,11 @@ final class Shown {
       int percentSaved,
       @Nullable Long index,
       @Nullable String conversation,
-      @Nullable String cites) {}
+      @Nullable String cites,
+      boolean editable) {}
+
+  record Unsent(
+      boolean strict, List<Person> mentions, @Nullable String conversation, @Nullable Long index) {}
 
   record Draft(String key, String conversation, String contents, List<String> lackingFiles) {}
 
@@ -176,12 +185,12 @@ final class Shown {
       @Nullable Long arrivedAt,
       List<Caution> cautions,
       boolean withdrawn,
-      boolean mentionsMe,
+      List<Person> mentions,
       @Nullable Patient patient) {
     static Body withoutWords(List<Caution> cautions, boolean owed) {
       return new Body(
           owed, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
-          List.of(), owed, null, cautions, false, false, null);
+          List.of(), owed, null, cautions, false, List.of(), null);
     }
   }
 

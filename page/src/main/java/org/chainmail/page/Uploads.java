@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
@@ -26,7 +27,6 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +62,9 @@ final class Uploads implements DeviceListener {
 
   /**
    * @param laterWords what the user has sent since, which does not wait for it
+   * @param seenVersions those on their way when it was written, if it is a correction
    */
-  private record Wait(long sinceMillis, Set<SendId> laterWords) {}
+  private record Wait(long sinceMillis, Set<SendId> laterWords, List<SendId> seenVersions) {}
 
   Uploads(Session session, Unfinished unfinished, Consumer<ConversationId> onProgress) {
     this.onProgress = onProgress;
@@ -72,14 +73,14 @@ final class Uploads implements DeviceListener {
   }
 
   /** For the messages of one Send, each of which has a file. */
-  void start(List<WaitingMessage> messages) {
+  void start(List<WaitingMessage> messages, List<SendId> seenVersions) {
     long nowMillis = session.device().time().hospitalMillis();
     WaitingMessage first = messages.getFirst();
     for (WaitingMessage message : messages) {
       if (!message.equals(first) && !first.content().text().isEmpty()) {
         awaitedWords.put(message.id(), first.id());
       }
-      waits.put(message.id(), new Wait(nowMillis, new HashSet<>()));
+      waits.put(message.id(), new Wait(nowMillis, new HashSet<>(), seenVersions));
       unfinished.put(message.in(new WaitingMessage.Moving()));
     }
     startNext(first.conversation());
@@ -283,7 +284,10 @@ final class Uploads implements DeviceListener {
         options = options.withSeen(summary.shown()); // They are no news to their author.
       }
       Content content = message.content().with(Objects.requireNonNull(saved));
-      conversation.send(content.toPayload(), options, SendWatcher.NONE);
+      // A later version was refused unless it was written from this one.
+      List<SendId> alsoSeen =
+          Stream.concat(wait.seenVersions.stream(), wait.laterWords.stream()).toList();
+      AsWritten.send(session, conversation, content, options, alsoSeen);
       long ageMillis = session.device().time().hospitalMillis() - wait.sinceMillis;
       conversation.backdate(message.id(), Duration.ofMillis(Math.max(0, ageMillis)));
       waits.remove(message.id());

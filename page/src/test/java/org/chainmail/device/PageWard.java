@@ -21,6 +21,7 @@ import org.chainmail.page.PageService;
 import org.chainmail.page.Reply;
 import org.chainmail.page.Request;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Level;
 
 /** A {@link TestWard} whose devices answer the page's calls. It is here to reach that class. */
 public final class PageWard {
@@ -28,6 +29,10 @@ public final class PageWard {
 
   private final TestWard ward = new TestWard(1);
   private final List<Timer> timers = new ArrayList<>();
+
+  public PageWard() {
+    ward.authority.raise(Level.TWO);
+  }
 
   public User enrol(String name) {
     return enrol(name, new MemoryStore());
@@ -93,6 +98,10 @@ public final class PageWard {
 
     public void cutOff() {
       device.cutOff();
+    }
+
+    public void reconnect() {
+      device.reachable = true;
     }
 
     /** What it sends still arrives. */

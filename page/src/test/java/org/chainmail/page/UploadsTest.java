@@ -71,7 +71,10 @@ class UploadsTest extends WritingTest {
     Map<String, ?> first = Map.of("kind", "correction", "index", 1);
     send(2, "5 mg", Map.of("cites", first, "files", List.of(scan)));
     assertThat(nurse.get(at + "latest?index=1").getObject("file").get("name")).isEqualTo("scan");
-    send(3, "2 mg", Map.of("cites", first));
+    send(
+        3,
+        "2 mg",
+        Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
     assertThat(standing()).containsExactly("2 mg chart");
 
     givePiece(scan, 0, 10);
@@ -85,7 +88,10 @@ class UploadsTest extends WritingTest {
     givePiece(chart, 0, 3);
     Map<String, ?> first = Map.of("kind", "correction", "index", 1);
     send(2, "5 mg", Map.of("cites", first, "files", List.of(scan)));
-    send(3, "2 mg", Map.of("cites", first));
+    send(
+        3,
+        "2 mg",
+        Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
 
     nurse.post(at + "cancel", Map.of("send", id(2)));
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
@@ -30,6 +31,10 @@ public record Content(
     List<Extension> extensions) {
 
   static final Extension WITHDRAWN = Extension.of("withdrawn", new byte[0]).asCritical();
+
+  /** Not critical, so a reader who makes nothing of it shows no patient, and no warning. */
+  private static final Extension NO_PATIENT =
+      Extension.of(Patient.EXTENSION, new byte[0]).asLasting();
 
   public Content {
     // Readers show a remark as a mark on its original, where anything else in it would go unseen.
@@ -198,6 +203,15 @@ public record Content(
   /** It gets through to these members even if they have muted the conversation. */
   public Content mentioning(Collection<UserId> users) {
     return users.isEmpty() ? this : with(Mentions.of(users));
+  }
+
+  /** For a correction that has just this patient and these mentions, and keeps no others. */
+  public Content taggedOnly(Optional<Patient> patient, Collection<UserId> users) {
+    Content tagged =
+        Set.copyOf(users).equals(Set.copyOf(mentioned())) ? this : with(Mentions.of(users));
+    return patient.equals(patient())
+        ? tagged
+        : tagged.with(patient.map(Patient::toExtension).orElse(NO_PATIENT));
   }
 
   public List<UserId> mentioned() {

@@ -79,6 +79,10 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
               ? "the relay already holds %d chunks that you uploaded and no message cites"
                   .formatted(Limits.UNCITED_CHUNKS)
               : "the relay refused: " + reason;
+      case NOT_FOUND ->
+          request.hasPutChunk()
+              ? Refusal.NOT_A_MEMBER.explanation()
+              : "the relay refused: " + reason;
       case OVER_BUDGET -> Refusal.OVER_BUDGET.explanation();
       case DISK_FULL -> "the relay's disks are nearly full";
       default -> "the relay refused: " + reason;

@@ -137,7 +137,7 @@ class BucketFilesTest {
     SimulatedDevice porter = it.enrol("porter");
     it.settle();
 
-    assertThat(it.tryUpload(porter)).asString().contains("NOT_FOUND");
+    assertThat(it.tryUpload(porter)).asString().contains("not a member");
     assertThat(it.<byte[]>endOf(porter, (chunks, done) -> chunks.download(scan, done)))
         .asString()
         .contains("NOT_FOUND");

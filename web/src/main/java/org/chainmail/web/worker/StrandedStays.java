@@ -22,7 +22,8 @@ final class StrandedStays {
     stays.addAll(opened);
     return new ChainmailException(
         why.getMessage()
-            + ". If you have a newer spare key, use it now, and anything that you left unsent here comes back.",
+            + ". If you have a newer spare key, use it now, and anything that you left unsent here comes back."
+            + " If that needs the sign-in service, give both keys again afterwards.",
         why);
   }
 

@@ -1,0 +1,51 @@
+// Whom the message in the box is about.
+
+/** @import { OpenConversation } from "../open-conversation.js" */
+import { patientTag } from "../dialogs/patient.js";
+import { isSamePatient, patientOf } from "../draft.js";
+import { html, nothing } from "../lit.js";
+import { iconButton } from "../parts.js";
+import { isMe } from "../state.js";
+
+/** @param {OpenConversation} open */
+export function patientLine({ summary, composer: { draft } }) {
+  const { patient: chosen, original } = draft.writing;
+  const patient = patientOf(draft.writing, summary.patient);
+  if (!patient) return nothing;
+  const remove = () => draft.change({ patient: original && null });
+  return html`<div class="extra about">
+    ${patientTag(patient)}${chosen || original ? iconButton("close", "Remove the patient", remove) : nothing}
+  </div>`;
+}
+
+/** @param {OpenConversation} open */
+export function patientCautions(open) {
+  const { draft } = open.composer;
+  const { under, original, cites } = draft.writing;
+  const patient = patientOf(draft.writing);
+  const now = open.summary.patient;
+  if (patient && patient === under && !isSamePatient(under, now))
+    return html`<p class="extra caution" role="alert">
+      <span>This conversation is no longer about <bdi>${under.name}</bdi>, but your message still is.</span>
+      <button type="button" class="link" @click=${() => draft.change({ under: now })}>
+        ${now ? html`Change it to <bdi>${now.name}</bdi>` : "Remove the patient"}
+      </button>
+    </p>`;
+  const others = original?.patient && cites && !isSamePatient(patient, original.patient) ? otherFiles(open, cites, original.patient) : [];
+  if (others.length === 0) return nothing;
+  return html`<p class="extra caution" role="alert">
+    <span>
+      Each file is a message of its own. These stay with <bdi>${original?.patient?.name}</bdi> until you correct them too:
+      <bdi>${others.join(", ")}</bdi>
+    </span>
+  </p>`;
+}
+
+/** @param {OpenConversation} open @param {Excerpt} corrected @param {Patient} patient */
+const otherFiles = (open, corrected, patient) =>
+  [...open.earlier, open].flatMap(({ id, rows }) =>
+    rows
+      .filter((row) => isMe(row.sender) && !row.current && isSamePatient(row.patient, patient))
+      .filter((row) => id !== corrected.conversation || row.index !== corrected.index)
+      .flatMap((row) => row.file?.name ?? []),
+  );

@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Seeded changes to collections, and what their views and streams then say, a line each. */
-@SuppressWarnings({"BoxingComparator"}) // The calls themselves are under test.
+@SuppressWarnings({"BoxingComparator", "UnnecessaryAsync"}) // The calls themselves are under test.
 final class CollectionStories extends Stories {
   private static final int KEYS = 24;
 

@@ -4,17 +4,22 @@ import * as api from "./api.js";
 import { host } from "./host.js";
 import { go } from "./navigation.js";
 import { wakesNobody } from "./reach.js";
+import { sound } from "./sound.js";
 import { attempt, isMe, now, state, unreadIn } from "./state.js";
 
 /** How long an urgent message may go unacknowledged before its sender is warned. */
 const SILENCE_MS = 2 * 60_000;
+/** A sound is repeated as a push is: each minute at first, and then every five. */
+const REPEAT_MS = 60_000;
+const QUICK_REPEATS = 10;
+const THEN_SLOWER_BY = 5;
 /** The one topic whose notifications go away by themselves. */
 const ROUTINE = "message";
 /** The start of the tags that the service worker gives to urgent pushes, and to the others. */
 const PUSH = "push ";
 const ROUTINE_PUSH = /^(unread|called) /;
 /** The tags of the topics that can stop being true. */
-const SETTLES = / (message|unsent|urgent \d+|silence \d+)$/;
+const SETTLES = / (message|mention|unsent|urgent \d+|silence \d+)$/;
 
 /** @param {Summary} summary @param {Excerpt} message */
 const keyOf = ({ id }, { index }) => `${id} ${index}`;
@@ -54,11 +59,40 @@ export async function askToNotify() {
  */
 function notify(summary, headline, topic) {
   const watching = document.hasFocus() && state.open?.id === summary.id;
-  if (watching || !("Notification" in window) || Notification.permission !== "granted") return;
+  if (watching) return;
+  if (host.isShared?.() || !("Notification" in window) || Notification.permission !== "granted")
+    return soundInstead(topic);
   const tag = `${summary.id} ${topic}`;
   const pressing = topic !== ROUTINE;
   const options = { tag, icon: "icon.svg", requireInteraction: pressing, renotify: pressing };
   host.notify(headline, options, () => go(summary.id));
+}
+
+let routineSoundAt = -Infinity;
+
+/** @param {string} topic */
+function soundInstead(topic) {
+  if (topic !== ROUTINE) return void sound("pressing");
+  if (performance.now() - routineSoundAt < REPEAT_MS) return;
+  routineSoundAt = performance.now();
+  void sound("routine");
+}
+
+let urgentSound = { at: 0, repeats: 0 };
+
+/** Whatever is in front, since nobody may be looking at it. @param {number} repeats */
+function soundUrgently(repeats) {
+  urgentSound = { at: performance.now(), repeats };
+  void sound("urgent");
+}
+
+function keepSounding() {
+  const { at, repeats } = urgentSound;
+  const isOwed = [...state.conversations.values()].some(
+    (summary) => summary.toAcknowledge.length > 0 && !takesNoAnswer(summary),
+  );
+  const gap = repeats < QUICK_REPEATS ? REPEAT_MS : THEN_SLOWER_BY * REPEAT_MS;
+  if (isOwed && state.link === "up" && performance.now() - at >= gap) soundUrgently(repeats + 1);
 }
 
 /** @param {Summary} summary @param {Summary | undefined} before */
@@ -67,6 +101,7 @@ export function alertAbout(summary, before) {
   const urgent = summary.toAcknowledge.findLast(
     ({ index }) => !before?.toAcknowledge.some((old) => old.index === index),
   );
+  if (urgent) soundUrgently(0);
   if (summary.alarm && !before?.alarm)
     notify(summary, "Tampering detected in a conversation", "alarm");
   if (summary.refused > (before?.refused ?? 0)) alertAboutUnsent(summary.id);
@@ -75,7 +110,7 @@ export function alertAbout(summary, before) {
   if (urgent) {
     notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
   } else if (summary.mentions > (before?.mentions ?? 0) && !state.offDuty) {
-    notify(summary, "You were mentioned", ROUTINE);
+    notify(summary, "You were mentioned", "mention");
     state.announcement = `You were mentioned in ${summary.title}.`;
   } else if (
     summary.unread > 0 &&
@@ -101,8 +136,9 @@ export function alertAboutUnsent(id) {
 function standingTags() {
   /** @type {Set<string>} */
   const tags = new Set();
-  for (const { id, unread, refused, toAcknowledge, unanswered } of state.conversations.values()) {
+  for (const { id, unread, mentions, refused, toAcknowledge, unanswered } of state.conversations.values()) {
     if (unread > 0) tags.add(`${id} ${ROUTINE}`);
+    if (mentions > 0) tags.add(`${id} mention`);
     if (refused > 0) tags.add(`${id} unsent`);
     for (const { index } of toAcknowledge) tags.add(`${id} urgent ${index}`).add(PUSH);
     for (const { index } of unanswered) tags.add(`${id} silence ${index}`);
@@ -136,7 +172,9 @@ export function withdrawSettled() {
 
 const warned = new Set();
 
+/** Every few seconds, for the calls that I have yet to answer, and those of mine that others have. */
 export function alertAboutSilence() {
+  keepSounding();
   for (const summary of state.conversations.values()) {
     for (const message of overdue(summary)) {
       const key = keyOf(summary, message);

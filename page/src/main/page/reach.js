@@ -46,8 +46,10 @@ export async function followReach() {
   if (!state.online || following) return;
   following = true;
   const waiting = [...state.conversations.values()].flatMap(({ unanswered }) => unanswered);
-  for (const { conversation, index, at } of waiting.sort((a, b) => b.at - a.at).slice(0, FOLLOWED)) {
-    const gap = Math.min(LATEST_MS, Math.max(SOONEST_MS, (now() - at) / 6));
+  for (const { conversation, index, at, outstanding } of waiting.sort((a, b) => b.at - a.at).slice(0, FOLLOWED)) {
+    // A newcomer, a new holder or the backup.
+    const hasStranger = outstanding.some((person) => !stageOf(reachOf(conversation, index), person));
+    const gap = hasStranger ? SOONEST_MS : Math.min(LATEST_MS, Math.max(SOONEST_MS, (now() - at) / 6));
     const lookedAt = known.get(`${conversation} ${index}`)?.lookedAt ?? 0;
     if (Math.abs(now() - lookedAt) >= gap) await lookAtReach(conversation, index);
   }

@@ -1,7 +1,8 @@
 import { device } from "../api.js";
 import { html, nothing } from "../lit.js";
 import { icon, inputOf, submitting } from "../parts.js";
-import { attempt, now, state } from "../state.js";
+import { absenceOf } from "../off-duty.js";
+import { attempt, isMe, now, state } from "../state.js";
 import { moment } from "../words.js";
 import { finish, showDialog } from "./dialog.js";
 import { PeoplePicker } from "./people-picker.js";
@@ -16,6 +17,11 @@ function nextMorning() {
     .toISOString()
     .slice(0, "yyyy-mm-ddThh:mm".length);
 }
+
+const rolesHeld = () =>
+  state.roles
+    .filter(({ holder }) => holder && isMe(holder))
+    .map(({ name }) => html`<p class="panel caution">You hold <bdi>${name}</bdi> until you hand it over, under On call.</p>`);
 
 export function goOffDuty() {
   const picker = new PeoplePicker(undefined, 1);
@@ -36,6 +42,7 @@ export function goOffDuty() {
         </label>
         <h3>Who covers for you?</h3>
         ${picker.view()}
+        ${rolesHeld()}
         <p class="hint">Colleagues see this before they write to you. Only urgent messages will sound.</p>
         <div class="buttons end">
           <button class="button primary">${picker.users.length > 0 ? "Go off duty" : "Go off duty with no cover"}</button>
@@ -49,9 +56,10 @@ export function goOffDuty() {
 export function ownAbsence() {
   if (!state.offDuty) return nothing;
   const { until, cover } = state.offDuty;
+  const covering = cover && absenceOf(cover.user) ? "is off duty too, so nobody covers" : "covers";
   return html`<p class="duty off" role="status">
     ${icon("moon")}
-    <span>Off duty until ${moment(until)}.${cover ? html` <bdi>${cover.name}</bdi> covers.` : nothing}</span>
+    <span>Off duty until ${moment(until)}.${cover ? html` <bdi>${cover.name}</bdi> ${covering}.` : nothing}</span>
     <button class="button small" @click=${() => attempt(() => device.goOffDuty(0))}>I am back</button>
   </p>`;
 }

@@ -2,6 +2,7 @@ import { device } from "../api.js";
 import { html, live, nothing } from "../lit.js";
 import { Lookup } from "../lookup.js";
 import { goOnceCreated } from "../navigation.js";
+import { absenceOf } from "../off-duty.js";
 import { isMe, redraw, state } from "../state.js";
 import { icon, inputOf, submitting } from "../parts.js";
 import { duration, moment } from "../words.js";
@@ -11,10 +12,13 @@ import { teamCall } from "./team-call.js";
 /** @param {Person} person */
 const named = (person) => html`<bdi>${isMe(person) ? "you" : person.name}</bdi>`;
 
+/** @param {Person} person */
+const withDuty = (person) => html`${named(person)}${absenceOf(person.user) ? " (off duty)" : nothing}`;
+
 /** @param {Role} role */
 export const whoHolds = ({ holder, backup }) =>
   holder
-    ? html`Held by ${named(holder)}${backup ? html`, backup ${named(backup)}` : nothing}`
+    ? html`Held by ${withDuty(holder)}${backup ? html`, backup ${withDuty(backup)}` : nothing}`
     : "Nobody holds it, so everyone on its rota is called";
 
 /** Finds a role to write to, and lets those on its rota hand it over. */

@@ -6,38 +6,22 @@ import { device } from "../api.js";
 import { mentionedIn } from "../draft.js";
 import { html, nothing } from "../lit.js";
 import { goOnceCreated } from "../navigation.js";
+import { absenceOf } from "../off-duty.js";
 import { icon } from "../parts.js";
-import { attempt, isAtLevelTwo, isMe, now, redraw, state } from "../state.js";
+import { attempt, isMe } from "../state.js";
 import { moment } from "../words.js";
 
-const FRESH_MS = 15_000;
-
-/** @type {{ about: string, askedAt: number, found: Absence[] }} */
-let last = { about: "", askedAt: 0, found: [] };
-
-/** As last heard. They are asked about again when that is due. @param {string[]} users */
-function offDutyAmong(users) {
-  const about = users.join();
-  const isDue = about !== last.about || (performance.now() - last.askedAt > FRESH_MS && !document.hidden);
-  if (about && isDue && state.online && isAtLevelTwo()) {
-    const asked = (last = { about, askedAt: performance.now(), found: last.found });
-    device.absences(users).then(
-      (found) => {
-        if (found.length + asked.found.length > 0) redraw();
-        asked.found = found;
-      },
-      () => {},
-    );
-  }
-  return last.found.filter(({ person, until }) => users.includes(person.user) && until > now());
-}
-
-/** The other person of a chat, or in a ward those who are mentioned. @param {OpenConversation} open @param {Detail} detail */
-export function absences(open, { members }) {
+/**
+ * The other person of a chat, or else a role's holder and those who are mentioned or answered.
+ * @param {OpenConversation} open @param {Detail} detail
+ */
+export function absences(open, { members, role }) {
+  const { writing } = open.composer.draft;
   const meant = open.summary.direct
     ? members.filter(({ keeper, admin }) => admin || !keeper).map(({ person }) => person)
-    : mentionedIn(open.composer.draft.writing);
-  return offDutyAmong(meant.filter((person) => !isMe(person)).map(({ user }) => user)).map(absence);
+    : [role?.holder, writing.cites?.sender, ...mentionedIn(writing)];
+  const users = new Set(meant.flatMap((person) => (person && !isMe(person) ? [person.user] : [])));
+  return [...users].flatMap((user) => absenceOf(user) ?? []).map(absence);
 }
 
 /** @param {Absence} absence */
@@ -45,7 +29,7 @@ const absence = ({ person, until, cover }) =>
   html`<p class="before-writing off-duty" role="status">
     ${icon("moon")}<span>
       <bdi>${person.name}</bdi> is off duty until ${moment(until)}.
-      ${cover ? (isMe(cover) ? "You cover." : html`<bdi>${cover.name}</bdi> covers.`) : "Nobody is named to cover."}
+      ${cover ? (isMe(cover) ? "You cover." : html`<bdi>${cover.name}</bdi> covers.`) : "Nobody on duty is named to cover."}
       ${cover && !isMe(cover) ? turnTo(cover) : nothing}
     </span>
   </p>`;

@@ -141,7 +141,7 @@ const withheld = ({ id, title, goesOnIn, head }, more) =>
     () => go(id, goesOnIn ? head : undefined),
   );
 
-function outage() {
+export function outage() {
   if (state.link === "down") return banner("outage", "offline", host.stopped());
   if (state.trouble && state.trouble !== "no-connection")
     return banner("caution", "offline", html`<b>${state.whyOffline}</b>`);

@@ -6,6 +6,9 @@ import { followHistory } from "page/navigation.js";
 import { icon, inputOf } from "page/parts.js";
 import { work } from "page/dialogs/dialog.js";
 import { attempt, state } from "page/state.js";
+import { overdue } from "page/notifications.js";
+import { hasUrgentUnsent, unsentIn } from "page/unsent.js";
+import { outage } from "page/views/banners.js";
 import { counted } from "page/words.js";
 import { watchIdleness } from "./idleness.js";
 import { createForLock, requireOwnerOf } from "./passkeys.js";
@@ -45,13 +48,23 @@ export function forgetLock() {
   locked = false;
 }
 
+/** It names no person and no conversation. @param {boolean} holds @param {"alarm" | "urgent"} tone @param {string} words */
+const warning = (holds, tone, words) =>
+  holds ? html`<p class="banner ${tone}" role="alert">${icon(tone)}<b>${words}</b></p>` : nothing;
+
 export function lockScreen() {
   if (!locked || state.link === "denied") return undefined;
-  const urgent = [...state.conversations.values()].flatMap(({ toAcknowledge }) => toAcknowledge).length;
+  const all = [...state.conversations.values()];
+  const urgent = all.flatMap(({ toAcknowledge }) => toAcknowledge).length;
   return html`<main class="welcome entrance">
     <img src="icon.svg" alt="" />
     <h1>Chainmail is locked</h1>
-    ${urgent > 0 ? html`<p class="banner urgent" role="alert">${icon("urgent")}<b>${counted(urgent, "urgent message")}</b></p>` : nothing}
+    ${warning(all.some(({ alarm }) => alarm), "alarm", "Tampering detected")}
+    ${warning(urgent > 0, "urgent", counted(urgent, "urgent message"))}
+    ${warning(all.some((each) => overdue(each).length > 0), "urgent", "Your urgent message still waits to be acknowledged")}
+    ${warning(all.some((each) => unsentIn(each) > 0), "urgent", `Your ${all.some(hasUrgentUnsent) ? "urgent " : ""}message was not sent`)}
+    ${warning(all.some(({ went }) => went > 0), "urgent", "A message that was being stopped was sent after all")}
+    ${outage()}
     <button class="button primary" @click=${() => attempt(unlock)}>Unlock with my passkey</button>
     ${state.problem ? html`<p class="panel caution" role="alert">It stays locked. If the passkey is lost, have this device revoked, and join again.</p>` : nothing}
   </main>`;

@@ -25,6 +25,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Ring;
 import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Issuer;
@@ -236,6 +237,13 @@ public final class AuthorityServer implements AutoCloseable {
       caller.onClosed();
     }
 
+    private AuthorityReply ring(Ring asked) {
+      if (asked.getLed()) {
+        service.onLedElsewhere();
+      }
+      return AuthorityReply.newBuilder().setRung(ringer.ring(asked)).build();
+    }
+
     private void serve(AuthorityRequest request) throws InterruptedException {
       try {
         Certificate peer = caller.peer;
@@ -245,7 +253,7 @@ public final class AuthorityServer implements AutoCloseable {
                     && peer != null
                     && peer.role() == Role.RELAY
                     && service.authority().directory().lists(peer)
-                ? AuthorityReply.newBuilder().setRung(ringer.ring(request.getRing())).build()
+                ? ring(request.getRing())
                 : service.answer(request, caller);
         inFlight.decrementAndGet();
         reply(request, reply.toBuilder());

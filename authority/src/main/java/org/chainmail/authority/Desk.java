@@ -189,6 +189,7 @@ final class Desk {
           WAKE,
           RING,
           ATTENTION_AFTER,
+          ATTENTION_BACK,
           MUTE,
           GO_OFF_DUTY,
           SUMMONS_OF,

@@ -108,7 +108,8 @@ final class GroupHost implements Service, Fellows {
       if (request.hasWake()
           && peer != null
           && DeviceDesk.serves(request, peer)
-          && authority().directory().lists(peer)) {
+          && authority().directory().lists(peer)
+          && alone.takes(request, peer)) {
         return Replies.of(request, () -> alone.wake(request, peer));
       }
       throw e;
@@ -180,6 +181,11 @@ final class GroupHost implements Service, Fellows {
   @Override
   public boolean isLed() {
     return seat.office().isPresent() || (group.leader().isPresent() && group.isWhole());
+  }
+
+  @Override
+  public void onLedElsewhere() {
+    alone.onLedElsewhere();
   }
 
   private boolean isAlone() {

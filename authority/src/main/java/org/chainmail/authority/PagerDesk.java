@@ -76,6 +76,7 @@ final class PagerDesk implements AutoCloseable {
     return switch (request.getKindCase()) {
       case MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES -> peer.role() == Role.DEVICE;
       case ATTENTION_AFTER -> peer.role() == Role.RELAY;
+      case ATTENTION_BACK -> peer.role() == Role.RELAY || peer.role() == Role.DEVICE;
       case TIMETABLES -> peer.role() == Role.OPERATOR;
       default -> false;
     };
@@ -87,6 +88,10 @@ final class PagerDesk implements AutoCloseable {
       case MUTE -> reply.setAttention(attention.mute(asker, request.getMute()));
       case GO_OFF_DUTY -> reply.setAttention(attention.goOffDuty(asker, request.getGoOffDuty()));
       case ATTENTION_AFTER -> reply.setAttentionNews(attention.after(request.getAttentionAfter()));
+      case ATTENTION_BACK -> {
+        attention.takeBack(request.getAttentionBack());
+        yield reply.setDone(true);
+      }
       case SUMMONS_OF ->
           reply.setSummonsReport(
               waker.summoner().report(asker, Protos.hash(request.getSummonsOf())));

@@ -12,6 +12,9 @@ interface Service extends AutoCloseable {
   /** This host's own copy, which may be replaced at any time. */
   Authority authority();
 
+  /** A relay node has just been answered by a leader, which this host may be cut off from. */
+  default void onLedElsewhere() {}
+
   /** This host's own, too. What is put there by one of three is dropped. */
   Notebook notes();
 

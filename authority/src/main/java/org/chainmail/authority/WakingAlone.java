@@ -9,6 +9,7 @@ import org.chainmail.authority.push.Waker;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class WakingAlone {
   /** A push that has not gone out by then is not worth waking everyone a second time for. */
   private static final Duration PUSHED_AGAIN_WITHIN = Duration.ofMinutes(1);
 
+  /** Nodes say so every second, but a hung host can hold one up for a while. */
+  private static final Duration LED_FOR = Duration.ofSeconds(15);
+
   interface Opener {
     Waker open() throws IOException;
   }
@@ -40,18 +44,43 @@ final class WakingAlone {
   private final Queue<Asked> untold = new ConcurrentLinkedQueue<>();
   private final AtomicLong untoldBytes = new AtomicLong();
   private @Nullable Waker waker;
+  private volatile long ledUntilNanos = System.nanoTime();
 
   WakingAlone(Opener opener) {
     this.opener = opener;
   }
 
-  /** From now on open calls come due here. */
+  /** A relay node has just been answered by a leader. */
+  void onLedElsewhere() {
+    ledUntilNanos = System.nanoTime() + LED_FOR.toNanos();
+  }
+
+  /** That leader hears the answers, and has every call unless one was left here. */
+  private boolean standsBy() {
+    return System.nanoTime() - ledUntilNanos < 0 && untold.isEmpty();
+  }
+
+  /** From now on open calls come due here, unless the other hosts are known to have a leader. */
   synchronized Waker begin() throws IOException {
     if (waker == null) {
       waker = opener.open();
+      waker.standByWhile(this::standsBy);
       LOG.warn("Waking phones from this host alone, until the authority has a leader");
     }
     return waker;
+  }
+
+  /** If not, the device is to try the other hosts. It may not reach them, so one push goes now. */
+  boolean takes(AuthorityRequest request, Certificate device) {
+    if (!standsBy()) {
+      return true;
+    }
+    try {
+      begin().wakeOnce(device.subject(), request.getWake());
+    } catch (IOException | MalformedException e) {
+      LOG.warn("Could not wake those whom {} called: {}", device.subject(), e.getMessage());
+    }
+    return false;
   }
 
   synchronized AuthorityReply.Builder wake(AuthorityRequest request, Certificate device)

@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.authority.ThreeHosts.answered;
 import static org.chainmail.authority.ThreeHosts.until;
 
@@ -16,17 +17,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.chainmail.authority.ThreeHosts.Host;
 import org.chainmail.authority.notes.FolderNotebook;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.authority.Ring;
 import org.chainmail.wire.authority.Wake;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +130,26 @@ class FailoverWakingTest {
     handOver();
 
     until(() -> pushed.contains("/cys-phone"));
+  }
+
+  @Test
+  void aHostThatIsToldOfALeaderElsewhereWakesOnceAndSendsTheDeviceOn() throws Exception {
+    Signer node = hospital.authority.newIdentity(Role.RELAY, "n9").signer();
+    Host lone = grow();
+    lone.cutOff = true;
+    until(() -> lone.whyNotReady().isPresent());
+    AuthorityRequest.Builder led =
+        AuthorityRequest.newBuilder().setRing(Ring.newBuilder().setLed(true));
+    try (ScheduledExecutorService polls = Executors.newSingleThreadScheduledExecutor()) {
+      lone.ask(node, led);
+      var _ =
+          polls.scheduleWithFixedDelay(
+              () -> answered(() -> lone.ask(node, led)), 1, 1, TimeUnit.SECONDS);
+
+      assertThatThrownBy(() -> lone.ask(alice, call())).isInstanceOf(Disconnect.class);
+    }
+
+    until(() -> pushed.contains("/bobs-phone"));
   }
 
   private Host grow() throws IOException {

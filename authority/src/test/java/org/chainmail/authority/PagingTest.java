@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -42,6 +44,7 @@ class PagingTest {
   private final BlockingQueue<Page> pages = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> pushes = new LinkedBlockingQueue<>();
   private volatile int gatewaysAnswer = 200;
+  private volatile Duration slowness = Duration.ZERO;
   private HttpServer outside;
   private String origin;
   private Hospital hospital;
@@ -64,6 +67,7 @@ class PagingTest {
           } else {
             pushes.add(path);
           }
+          Uninterruptibles.sleepUninterruptibly(slowness);
           exchange.sendResponseHeaders(status, -1);
           exchange.close();
         });
@@ -135,6 +139,17 @@ class PagingTest {
         .untilAsserted(
             () -> assertThat(report(alice).getUnwokenList()).containsExactly("cleo", "dan"));
     assertThat(report(bob).getUnwokenList()).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatTakesElevenSecondsIsHeardOut() throws Exception {
+    hospital.device("bob");
+    slowness = Duration.ofSeconds(11);
+
+    summon("bob");
+
+    await().atMost(60, SECONDS).until(() -> report(alice).getPagedCount() > 0);
+    assertThat(pages).hasSize(1);
   }
 
   private Signer subscribed(String user) throws Exception {

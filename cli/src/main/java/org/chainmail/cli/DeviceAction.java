@@ -24,6 +24,7 @@ import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Absence;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -247,6 +248,7 @@ abstract class DeviceAction extends Action {
     CompletableFuture<List<Absence>> away =
         known
             .partner()
+            .or(() -> known.duty().flatMap(Duty::holder))
             .map(it -> device.colleagues().offDuty(List.of(it)))
             .orElse(CompletableFuture.completedFuture(List.of()));
     return device

@@ -13,20 +13,25 @@ import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Mutes;
 import org.chainmail.protocol.OffDuty;
+import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.GoOffDuty;
 import org.chainmail.wire.authority.Mute;
 import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.authority.UserAttention;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RelayFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What may disturb this device's user, under the rules of {@link DeviceCore}. The authority keeps
@@ -38,8 +43,13 @@ public final class Attention {
   private static final String OFF_DUTY = "off-duty";
   private static final String WOKEN = "woken-by-every-message";
 
+  private static final long SIGN_OF_LIFE_MILLIS = 2000;
+
   private final DeviceParts parts;
   private boolean inUse = true;
+
+  /** Set once the relay has been told whether the page is in use. */
+  private @Nullable Task signOfLife;
 
   Attention(DeviceParts parts) {
     this.parts = parts;
@@ -67,12 +77,16 @@ public final class Attention {
     if (muted) {
       change.addMuted(Protos.bytes(all.getLast()));
     }
-    ask(AuthorityRequest.newBuilder().setMute(change), result);
+    // The authority changes the list that it has, and the new one outranks any that it has lost.
+    handBack(result.after(_ -> ask(AuthorityRequest.newBuilder().setMute(change), result)));
   }
 
   /** The user's own, while it lasts. */
   public Optional<Absence> ownAbsence() {
-    return stored(OFF_DUTY).map(OffDuty::decode).filter(this::holds).map(this::absence);
+    return stored(OFF_DUTY)
+        .map(OffDuty::decode)
+        .filter(this::holds)
+        .map(it -> absence(it, List.of()));
   }
 
   /** Until then, only urgent messages make a sound. A time of 0 ends that. */
@@ -82,19 +96,36 @@ public final class Attention {
     ask(AuthorityRequest.newBuilder().setGoOffDuty(change), result);
   }
 
-  /** Asks the relay which of some colleagues are off duty. */
+  /** Asks the relay which of some colleagues are off duty, and whether those who cover are too. */
   public void absences(Collection<UserId> users, Callback<List<Absence>> result) {
+    offDutyAmong(users, result.after(found -> withCovers(found, result)));
+  }
+
+  private void offDutyAmong(Collection<UserId> users, Callback<List<OffDuty>> result) {
     DeviceFrame.Builder request = DirectoryLookups.lookup(users, Lookup.Detail.ABSENT);
     request.setLookup(request.getLookup().toBuilder().setOffDuty(true));
-    parts.callerRequests.<List<OffDuty>>ask(
+    parts.callerRequests.ask(
         Requests.NO_SHARD,
         request,
         RelayFrame.KindCase.DIRECTORY,
         reply -> Optional.of(offDutyIn(reply.getDirectory(), users).filter(this::holds).toList()),
-        result.after(found -> withNames(found, result)));
+        result);
   }
 
-  private void withNames(List<OffDuty> found, Callback<List<Absence>> result) {
+  private void withCovers(List<OffDuty> found, Callback<List<Absence>> result) {
+    List<UserId> covers = found.stream().flatMap(it -> it.cover().stream()).distinct().toList();
+    if (covers.isEmpty()) {
+      withNames(found, List.of(), result);
+    } else {
+      offDutyAmong(
+          covers,
+          result.after(
+              away -> withNames(found, away.stream().map(OffDuty::user).toList(), result)));
+    }
+  }
+
+  private void withNames(
+      List<OffDuty> found, List<UserId> coversAway, Callback<List<Absence>> result) {
     if (found.isEmpty()) {
       result.accept(List.of());
       return;
@@ -106,7 +137,7 @@ public final class Attention {
                 .flatMap(it -> Stream.concat(Stream.of(it.user()), it.cover().stream()))
                 .distinct()
                 .toList(),
-            result.from(_ -> found.stream().map(this::absence).toList()));
+            result.from(_ -> found.stream().map(it -> absence(it, coversAway)).toList()));
   }
 
   /**
@@ -114,6 +145,9 @@ public final class Attention {
    * page is put away, and messages then wake the phone as if it were closed.
    */
   public void setInUse(boolean now) {
+    if (signOfLife != null && signOfLife.isTimed()) {
+      tellRelay();
+    }
     inUse = now;
     tellRelay();
   }
@@ -126,6 +160,8 @@ public final class Attention {
     parts.askAuthority(
         AuthorityRequest.newBuilder().setPushSubscription(subscription),
         parts.steps.deferred(result.from(_ -> Done.DONE)));
+    // Servers that have lost the records altogether push none to compare with.
+    handBack();
   }
 
   /** Also for each new connection, and when the level may have risen. */
@@ -134,24 +170,74 @@ public final class Attention {
         && parts.revocations.level().isAtLeast(Level.TWO)
         && stored(WOKEN).isPresent()) {
       parts.relay.send(DeviceFrame.newBuilder().setWatching(inUse));
+      signOfLife = signOfLife == null ? parts.steps.task(this::tellRelay) : signOfLife;
     }
   }
 
+  /** If the watch ends with no word after a message, the relay has this phone woken. */
+  void onMessage() {
+    if (signOfLife != null && inUse) {
+      signOfLife.in(SIGN_OF_LIFE_MILLIS);
+    }
+  }
+
+  /** The newer record stands, unless a key that has since been replaced signed it. */
   void onPush(Directory news) {
+    Trust trust = parts.setup.trust();
     if (!news.getMutes().isEmpty()) {
       Mutes mutes = Mutes.decode(news.getMutes().toByteArray());
       if (mutes.user().equals(parts.user())
-          && mutes.serial() > stored(MUTES).map(it -> Mutes.decode(it).serial()).orElse(0L)
-          && mutes.isAuthentic(parts.setup.trust())) {
-        keep(MUTES, news.getMutes());
+          && !isStored(MUTES, news.getMutes())
+          && mutes.isAuthentic(trust)) {
+        Optional<Mutes> held = stored(MUTES).map(Mutes::decode).filter(it -> it.isAuthentic(trust));
+        compare(MUTES, news.getMutes(), mutes.serial() > held.map(Mutes::serial).orElse(0L));
       }
     }
-    offDutyIn(news, List.of(parts.user()))
-        .filter(
-            it ->
-                it.serial()
-                    > stored(OFF_DUTY).map(held -> OffDuty.decode(held).serial()).orElse(0L))
-        .forEach(it -> keep(OFF_DUTY, Protos.bytes(it.encode())));
+    for (OffDuty pushed : offDutyIn(news, List.of(parts.user())).toList()) {
+      ByteString signed = Protos.bytes(pushed.encode());
+      if (!isStored(OFF_DUTY, signed)) {
+        Optional<OffDuty> held =
+            stored(OFF_DUTY).map(OffDuty::decode).filter(it -> it.isAuthentic(trust));
+        compare(OFF_DUTY, signed, pushed.serial() > held.map(OffDuty::serial).orElse(0L));
+      }
+    }
+  }
+
+  private void compare(String note, ByteString pushed, boolean isNewer) {
+    if (isNewer) {
+      keep(note, pushed);
+    } else {
+      handBack();
+    }
+  }
+
+  private void handBack() {
+    handBack(Callback.of(_ -> {}, _ -> {}));
+  }
+
+  /** Gives the authority this device's records, in case a restore has lost them. */
+  private void handBack(Callback<Done> then) {
+    UserAttention.Builder own =
+        UserAttention.newBuilder()
+            .setUser(parts.user().name())
+            .setMutes(signed(MUTES))
+            .setOffDuty(signed(OFF_DUTY));
+    if (parts.revocations.level().isBelow(Level.THREE)
+        || (own.getMutes().isEmpty() && own.getOffDuty().isEmpty())) {
+      then.accept(Done.DONE);
+      return;
+    }
+    parts.askAuthority(
+        AuthorityRequest.newBuilder().setAttentionBack(AttentionNews.newBuilder().addChanged(own)),
+        then.from(_ -> Done.DONE));
+  }
+
+  private boolean isStored(String note, ByteString record) {
+    return signed(note).equals(record);
+  }
+
+  private ByteString signed(String note) {
+    return stored(note).map(Protos::bytes).orElse(ByteString.EMPTY);
   }
 
   private Stream<OffDuty> offDutyIn(Directory news, Collection<UserId> users) {
@@ -184,9 +270,12 @@ public final class Attention {
     return record.holdsAt(parts.clock.now().hospitalMillis());
   }
 
-  private Absence absence(OffDuty record) {
+  private Absence absence(OffDuty record, List<UserId> coversAway) {
+    Optional<Person> named = record.cover().map(this::person);
+    Optional<Person> cover =
+        named.filter(it -> !coversAway.contains(it.user()) && it.reach() == Person.Reach.DEVICE);
     return new Absence(
-        person(record.user()), record.untilMillis(), record.cover().map(this::person));
+        person(record.user()), record.untilMillis(), cover, named.filter(_ -> cover.isEmpty()));
   }
 
   private Person person(UserId user) {

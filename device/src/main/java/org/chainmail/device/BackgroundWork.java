@@ -116,6 +116,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
 
   @Override
   public void onTold(Item item) {
+    parts.attention.onMessage();
     if (OpenCalls.concern(item) && parts.revocations.level().isAtLeast(Level.TWO)) {
       openCalls().onTold(item);
     }

@@ -1,8 +1,10 @@
 package org.chainmail.authority.group;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -54,9 +56,7 @@ final class Founding {
     String fullest =
         Collections.max(
                 holdings.entrySet(),
-                Map.Entry.comparingByValue(
-                    Comparator.comparingLong(Holding::getDirectoryBytes)
-                        .thenComparingInt(Holding::getNotes)))
+                Map.Entry.comparingByValue(Comparator.comparingLong(Holding::getDirectoryBytes)))
             .getKey();
     while (true) {
       HostRequest.Builder next =
@@ -72,13 +72,30 @@ final class Founding {
           "no host has a directory: copy the largest that any server has to one of them");
     }
     if (!minutes.isFounded()) {
-      for (int from = 0; !minutes.isFounded(); from += NOTES_AT_ONCE) {
-        Minute notes =
-            ask(term, peers, fullest, HostRequest.newBuilder().setNotesFrom(from)).getMinute();
-        term.commit(notes.toBuilder().setFounds(notes.getNotesCount() < NOTES_AT_ONCE).build());
+      List<JoinedNotes.Held> held = new ArrayList<>();
+      for (Map.Entry<String, Holding> host : holdings.entrySet()) {
+        held.add(
+            new JoinedNotes.Held(
+                host.getValue().getDirectoryBytes(), notesOf(term, peers, host.getKey())));
       }
+      for (List<NoteEdit> some : Lists.partition(JoinedNotes.of(held), NOTES_AT_ONCE)) {
+        term.commit(Minute.newBuilder().addAllNotes(some).build());
+      }
+      term.commit(Minute.newBuilder().setFounds(true).build());
       LOG.info("The hosts are joined, and go on from the directory of {}", fullest);
     }
+  }
+
+  private List<NoteEdit> notesOf(Term term, Peers peers, String host)
+      throws IOException, InterruptedException {
+    List<NoteEdit> all = new ArrayList<>();
+    for (int from = 0; all.size() == from; from += NOTES_AT_ONCE) {
+      all.addAll(
+          ask(term, peers, host, HostRequest.newBuilder().setNotesFrom(from))
+              .getMinute()
+              .getNotesList());
+    }
+    return all;
   }
 
   HostReply answer(HostRequest request) throws IOException {

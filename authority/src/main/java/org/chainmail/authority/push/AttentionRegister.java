@@ -17,33 +17,38 @@ import org.chainmail.authority.notes.Notes;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Mutes;
 import org.chainmail.protocol.OffDuty;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.GoOffDuty;
 import org.chainmail.wire.authority.Mute;
 import org.chainmail.wire.authority.UserAttention;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.waking.AttentionRecords;
 
 /** Signs and keeps what each user has muted, and until when they are off duty. Thread-safe. */
 public final class AttentionRegister {
   private static final Duration LONGEST_ABSENCE = Duration.ofDays(366);
   private static final int NEWS_BYTES = 1 << 20;
+  public static final String NOTES = "attention";
 
   private final Notes notes;
   private final DirectoryState directory;
   private final SigningKey key;
   private final InstantSource clock;
   private final NavigableMap<Long, UserId> bySerial = new TreeMap<>();
+  private long sumOfSerials;
 
   public AttentionRegister(
       Notebook notebook, DirectoryState directory, SigningKey key, InstantSource clock)
       throws IOException {
-    notes = notebook.notes("attention");
+    notes = notebook.notes(NOTES);
     this.directory = directory;
     this.key = key;
     this.clock = clock;
@@ -111,6 +116,24 @@ public final class AttentionRegister {
         held.toBuilder().setSerial(record.serial()).setOffDuty(Protos.bytes(record.encode())));
   }
 
+  /** Of records that a restore may have lost, keeps those that are newer than its own. */
+  public synchronized void takeBack(AttentionNews offered) throws IOException {
+    Trust trust = new Trust(key.publicKey(), Ed25519.fastest());
+    for (UserAttention each : offered.getChangedList()) {
+      UserId user = new UserId(each.getUser());
+      UserAttention note = of(user);
+      AttentionRecords held = AttentionRecords.of(note);
+      AttentionRecords given = AttentionRecords.of(each);
+      if (held.lacksAnyOf(given)) { // Most are not, and need no signature checked.
+        AttentionRecords newest = held.withNewerOf(given.authenticFor(user, trust));
+        if (held.lacksAnyOf(newest)) {
+          UserAttention.Builder next = newest.toMessage(user);
+          var _ = replace(note, next.setSerial(Math.max(nextSerial(), next.getSerial())));
+        }
+      }
+    }
+  }
+
   private void checkCover(UserId user, UserId cover) throws IOException {
     if (cover.equals(user)) {
       throw new AuthorityRefusal("you cannot cover for yourself");
@@ -130,7 +153,8 @@ public final class AttentionRegister {
   }
 
   public synchronized AttentionNews after(long serial) throws IOException {
-    AttentionNews.Builder news = AttentionNews.newBuilder().setNewest(newestSerial());
+    AttentionNews.Builder news =
+        AttentionNews.newBuilder().setNewest(newestSerial()).setSum(sumOfSerials);
     int bytes = 0;
     for (UserId user : bySerial.tailMap(serial, false).values()) {
       UserAttention changed = of(user);
@@ -149,6 +173,7 @@ public final class AttentionRegister {
       for (ByteString note : notes.all().values()) {
         UserAttention each = UserAttention.parseFrom(note);
         bySerial.put(each.getSerial(), new UserId(each.getUser()));
+        sumOfSerials += AttentionRecords.of(each).sumOfSerials();
       }
     }
     return bySerial.isEmpty() ? 0 : bySerial.lastKey();
@@ -166,6 +191,8 @@ public final class AttentionRegister {
   private UserAttention replace(UserAttention held, UserAttention.Builder next) throws IOException {
     UserId user = new UserId(held.getUser());
     notes.put(keyOf(user), next.build().toByteString());
+    sumOfSerials +=
+        AttentionRecords.of(next.build()).sumOfSerials() - AttentionRecords.of(held).sumOfSerials();
     bySerial.remove(held.getSerial());
     bySerial.put(next.getSerial(), user);
     return next.build();

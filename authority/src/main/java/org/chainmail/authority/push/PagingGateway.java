@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ final class PagingGateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PagingGateway.class);
   private static final int SENT_AT_ONCE = 16;
 
+  /** Standard Webhooks recommends 15 to 30 s. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private record Page(Hash id, UserId user, Consumer<Boolean> onAnswer) {}
 
   private final PagingConfig.Webhook webhook;
@@ -42,7 +46,7 @@ final class PagingGateway implements AutoCloseable {
 
   PagingGateway(PagingConfig.Webhook webhook) throws IOException {
     this.webhook = webhook;
-    connections = new PushConnections(WebTrust.ofThisMachine());
+    connections = new PushConnections(WebTrust.ofThisMachine(), PATIENCE);
   }
 
   long failures() {
@@ -60,8 +64,7 @@ final class PagingGateway implements AutoCloseable {
         http.sendAsync(request(page), HttpResponse.BodyHandlers.discarding());
     String why;
     try {
-      int status =
-          response.get(PushConnections.PATIENCE.toSeconds(), TimeUnit.SECONDS).statusCode();
+      int status = response.get(PATIENCE.toSeconds(), TimeUnit.SECONDS).statusCode();
       if (status / 100 == 2) {
         return true;
       }

@@ -16,10 +16,16 @@ final class PushConnections implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final HttpClient.Builder settings;
+  private final Duration longestAnswer;
   private @Nullable HttpClient current;
   private boolean closed;
 
   PushConnections(SSLContext trust) {
+    this(trust, PATIENCE);
+  }
+
+  PushConnections(SSLContext trust, Duration longestAnswer) {
+    this.longestAnswer = longestAnswer;
     settings = WebTrust.client(trust).connectTimeout(PATIENCE);
   }
 
@@ -38,7 +44,7 @@ final class PushConnections implements AutoCloseable {
   synchronized void replace(HttpClient silent) {
     if (!closed && silent.equals(current)) {
       current = settings.build();
-      CompletableFuture.delayedExecutor(2 * PATIENCE.toSeconds(), TimeUnit.SECONDS)
+      CompletableFuture.delayedExecutor(2 * longestAnswer.toSeconds(), TimeUnit.SECONDS)
           .execute(silent::shutdownNow);
     }
   }

@@ -57,6 +57,12 @@ final class PushQueue implements AutoCloseable {
     int failuresInARow;
   }
 
+  /**
+   * @param least what the push service has asked for, which nothing cuts short
+   * @param backoff ends early if the phone is asked for anew
+   */
+  private record Retry(Duration least, Duration backoff) {}
+
   private final PushServices services;
   private final Subscriptions subscriptions;
   private final OwedPushes owed;
@@ -186,21 +192,34 @@ final class PushQueue implements AutoCloseable {
       failures = phone.tries++;
     }
     try {
-      Optional<Duration> retry = push(device, phone, failures);
+      Optional<Retry> retry = push(device, phone, failures);
       synchronized (this) {
-        retry.ifPresent(_ -> phone.askers.addAll(served));
+        if (retry.isPresent()) {
+          phone.askers.addAll(served);
+        } else {
+          phone.tries = 0;
+        }
         if (phone.askers.isEmpty() && !putOff.contains(device)) {
           owed.remove(device.id());
         }
       }
-      long millis = retry.orElse(BETWEEN_PUSHES).toMillis();
-      var _ = timer.schedule(() -> onRested(device, phone), millis, TimeUnit.MILLISECONDS);
+      rest(device, phone, retry.orElse(new Retry(BETWEEN_PUSHES, Duration.ZERO)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The authority is stopping.
     }
   }
 
-  private synchronized void onRested(Recipient device, Phone phone) {
+  private void rest(Recipient device, Phone phone, Retry wait) {
+    Duration step = Comparators.max(wait.least, Comparators.min(wait.backoff, BETWEEN_PUSHES));
+    Runnable then = () -> onRested(device, phone, wait.backoff.minus(step));
+    var _ = timer.schedule(then, step.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized void onRested(Recipient device, Phone phone, Duration backoffLeft) {
+    if (backoffLeft.isPositive() && phone.tries > 0) {
+      rest(device, phone, new Retry(Duration.ZERO, backoffLeft));
+      return;
+    }
     phone.busy = false;
     if (phone.askers.isEmpty() || subscriptionOf(device).isEmpty()) {
       phones.remove(device);
@@ -210,7 +229,7 @@ final class PushQueue implements AutoCloseable {
   }
 
   /** Gives the time after which to try again, if it should. */
-  private Optional<Duration> push(Recipient device, Phone phone, int failures)
+  private Optional<Retry> push(Recipient device, Phone phone, int failures)
       throws InterruptedException {
     PushSubscription subscription = subscriptionOf(device).orElse(null);
     if (subscription == null) {
@@ -232,7 +251,7 @@ final class PushQueue implements AutoCloseable {
       case REFUSED, GIVEN_UP -> LOG.warn("Could not wake {}: {}", device, answer.why());
       case TRY_AGAIN -> {
         reportIfOverdue(device, phone, answer);
-        return Optional.of(Comparators.max(Duration.ofMillis(500L << failures), answer.rest()));
+        return Optional.of(new Retry(answer.rest(), Duration.ofMillis(500L << failures)));
       }
     }
     phone.failuresInARow = 0;

@@ -22,6 +22,7 @@ public record PushServices(List<String> origins, Optional<String> contact) {
       new PushServices(
           List.of(
               "https://fcm.googleapis.com",
+              "https://jmt17.google.com", // Chromium, and Chrome outside its stable channel.
               "https://updates.push.services.mozilla.com",
               "https://*.push.apple.com",
               "https://*.notify.windows.com"),

@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends pushes that are not urgent, with a rest after each for its phone. Nothing is stored, and
- * one that keeps failing is dropped. Thread-safe.
+ * Sends pushes that are not urgent, with a rest after each for its phone. One that keeps failing is
+ * dropped. Thread-safe.
  */
 public final class Ringer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ringer.class);
@@ -46,6 +46,7 @@ public final class Ringer implements AutoCloseable {
   private final PushSetup setup;
   private final PushKind kind;
   private final Duration rest;
+  private final Optional<OwedPushes> owed;
   private final Subscriptions subscriptions;
   private final List<PushSender> senders;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -61,7 +62,11 @@ public final class Ringer implements AutoCloseable {
 
   private record Attempt(Hash device, PushSubscription subscription, int number) {}
 
-  Ringer(PushSetup setup, PushSender sender, PushKind kind, Duration rest) throws IOException {
+  /** With {@code owed}, a push is stored from when it is asked for until it has gone. */
+  Ringer(
+      PushSetup setup, PushSender sender, PushKind kind, Duration rest, Optional<OwedPushes> owed)
+      throws IOException {
+    this.owed = owed;
     this.setup = setup;
     senders = Stream.iterate(sender, PushSender::another).limit(CONNECTIONS).toList();
     this.kind = kind;
@@ -71,7 +76,8 @@ public final class Ringer implements AutoCloseable {
 
   /** For whatever lands while a phone is closed. Each of the authority's hosts has one. */
   public static Ringer forEveryMessage(PushSetup setup) throws IOException {
-    return new Ringer(setup, setup.newSender(), PushKind.ORDINARY, Duration.ofMinutes(1));
+    return new Ringer(
+        setup, setup.newSender(), PushKind.ORDINARY, Duration.ofMinutes(1), Optional.empty());
   }
 
   public void bindTo(MeterRegistry registry) {
@@ -94,6 +100,7 @@ public final class Ringer implements AutoCloseable {
   /** Gives zero if the device is seen to, and otherwise how long it still rests. */
   Duration ring(Hash device) {
     synchronized (this) {
+      owed.ifPresent(it -> it.add(device));
       long now = System.nanoTime();
       long left = restedAtNanos.getOrDefault(device, now) - now;
       if (left > 0 || !underWay.add(device)) {
@@ -138,6 +145,9 @@ public final class Ringer implements AutoCloseable {
         results.add(Result.TRY_AGAIN);
         return;
       }
+      if (owed.isPresent() && answer.result() != Result.TAKEN) {
+        LOG.warn("Could not wake {}: {}", attempt.device, answer.why());
+      }
       if (answer.result() == Result.GONE) {
         ended.add(attempt.subscription);
         subscriptions.markEnded(attempt.device, attempt.subscription);
@@ -154,6 +164,7 @@ public final class Ringer implements AutoCloseable {
 
   private synchronized void finish(Hash device, Duration thenRest) {
     underWay.remove(device);
+    owed.ifPresent(it -> it.remove(device));
     restedAtNanos.put(device, System.nanoTime() + thenRest.toNanos());
   }
 

@@ -15,8 +15,8 @@ import org.chainmail.wire.authority.PushSubscription;
 
 /**
  * Where each device can be woken. The directory says, unless a device subscribed before it did or
- * has changed too often. Such a one has a note of up to three lines: the endpoint, and the key and
- * the secret in hexadecimal. Thread-safe.
+ * has changed too often. Such a one has a note of up to four lines: the endpoint, the key and the
+ * secret in hexadecimal, and a word if every message wakes it. Thread-safe.
  */
 final class Subscriptions {
   private static final HexFormat HEX = HexFormat.of();
@@ -50,8 +50,11 @@ final class Subscriptions {
   void put(Hash device, PushSubscription subscription) throws IOException {
     ByteString held = unlisted.all().get(device);
     if (listed.apply(device).isEmpty()) {
-      if (!encode(subscription).equals(held)) {
-        unlisted.put(device, encode(subscription));
+      ByteString note =
+          encode(subscription)
+              .concat(ByteString.copyFromUtf8(subscription.getEveryMessage() ? "\nevery" : ""));
+      if (!note.equals(held)) {
+        unlisted.put(device, note);
       }
     } else if (held != null) {
       unlisted.remove(device);
@@ -76,11 +79,12 @@ final class Subscriptions {
   }
 
   private static PushSubscription decode(ByteString note) {
-    List<String> lines = Splitter.on('\n').splitToList(note.toStringUtf8() + "\n\n");
+    List<String> lines = Splitter.on('\n').splitToList(note.toStringUtf8() + "\n\n\n");
     return PushSubscription.newBuilder()
         .setEndpoint(lines.get(0))
         .setP256Dh(ByteString.fromHex(lines.get(1)))
         .setAuth(ByteString.fromHex(lines.get(2)))
+        .setEveryMessage(!lines.get(3).isEmpty())
         .build();
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.chainmail.authority.notes.Notebook;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
@@ -51,7 +53,9 @@ public final class Waker implements AutoCloseable {
   private final Summoner summoner;
   private final Optional<PagingGateway> gateway;
   private final Ringer mentions;
+  private final OwedPushes owedMentions;
   private final Set<Hash> mentionedInARest = ConcurrentHashMap.newKeySet();
+  private volatile BooleanSupplier standsBy = () -> false;
 
   public Waker(PushSetup setup, PagingConfig paging, AttentionRegister attention)
       throws IOException {
@@ -71,7 +75,14 @@ public final class Waker implements AutoCloseable {
             users -> queue.putOff(devicesOf(users)));
 
     armed = new ArmedWakings(notebook.notes("armed"), timer, this::fire);
-    mentions = new Ringer(setup, setup.newSender(), PushKind.MENTION, BETWEEN_MENTIONS);
+    owedMentions = new OwedPushes(notebook.notes("mentioned"));
+    mentions =
+        new Ringer(
+            setup,
+            setup.newSender(),
+            PushKind.MENTION,
+            BETWEEN_MENTIONS,
+            Optional.of(owedMentions));
     gateway =
         paging.webhook().isEmpty()
             ? Optional.empty()
@@ -85,6 +96,7 @@ public final class Waker implements AutoCloseable {
     queue.resume(THE_ROTA);
 
     armed.resume();
+    owedMentions.all().forEach(this::mention);
     var _ = timer.scheduleWithFixedDelay(this::review, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -99,6 +111,27 @@ public final class Waker implements AutoCloseable {
             this,
             it -> it.gateway.map(PagingGateway::failures).orElse(0L))
         .register(registry);
+  }
+
+  /** While that holds, another host is calling for the open calls, and this one does not. */
+  public void standByWhile(BooleanSupplier condition) {
+    standsBy = condition;
+  }
+
+  /** Sends only the first pushes, and keeps no call. */
+  public void wakeOnce(UserId asker, Wake asked) {
+    requireBounded(asked);
+    Stream<UserId> onCall =
+        asked.getCallsList().stream()
+            .filter(call -> call.getStage() == Wake.Call.Stage.OPENED)
+            .flatMap(call -> directory.decrees().duty(new UserId(call.getRole())).stream())
+            .flatMap(duty -> duty.firstCalled().stream());
+    pace.wake(
+        asker,
+        Stream.concat(asked.getUsersList().stream().map(UserId::new), onCall)
+            .filter(user -> !user.equals(asker))
+            .distinct()
+            .toList());
   }
 
   public Summoner summoner() {
@@ -124,8 +157,7 @@ public final class Waker implements AutoCloseable {
     subscriptions.put(device.id(), subscription);
   }
 
-  /** Does not wait for the pushes. */
-  public void wake(UserId asker, Wake asked) throws IOException {
+  private static void requireBounded(Wake asked) {
     MalformedException.requireAtMost(
         Ints.max(
             asked.getUsersCount(),
@@ -137,6 +169,11 @@ public final class Waker implements AutoCloseable {
             asked.getSettledCount()),
         Limits.MEMBERS,
         "the number of people to wake");
+  }
+
+  /** Does not wait for the pushes. */
+  public void wake(UserId asker, Wake asked) throws IOException {
+    requireBounded(asked);
     summoner.take(asker, asked);
     for (Wake.Armed leaving : asked.getArmedList()) {
       armed.arm(asker, leaving);
@@ -167,7 +204,9 @@ public final class Waker implements AutoCloseable {
   /** One that threw would never be run again. */
   private void review() {
     try {
-      summoner.review();
+      if (!standsBy.getAsBoolean()) {
+        summoner.review();
+      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not go through the urgent messages that await an answer", e);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.authority.notes.FolderNotebook;
 import org.chainmail.authority.notes.Notebook;
 import org.chainmail.authority.push.StandInService.Push;
@@ -38,12 +39,14 @@ class PushQueueTest {
   @AutoClose private StandInService service;
   @AutoClose private StandInService otherService;
   @AutoClose private PushQueue queue;
+  private final AtomicLong restedMillis = new AtomicLong();
 
   @AutoClose("shutdownNow")
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(1) {
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+          restedMillis.addAndGet(unit.toMillis(delay));
           return super.schedule(task, skipsRests ? 0 : delay, unit);
         }
       };
@@ -183,6 +186,40 @@ class PushQueueTest {
     service.next();
 
     assertThat(metrics.get("chainmail.web.pushes.overdue").functionCounter().count()).isOne();
+  }
+
+  @Test
+  void aRepeatDuringTheLastTryHasTriesOfItsOwn() throws Exception {
+    skipsRests = true;
+    queue.add("ada", List.of(ben));
+    for (int i = 1; i <= 18; i++) {
+      Push push = service.next();
+      if (i == 9) {
+        queue.repeat("ada", List.of(ben));
+      }
+      push.answer(503, "");
+    }
+
+    await().until(() -> count("given_up") == 2);
+  }
+
+  @Test
+  void aNewMessageEndsTheWaitAfterAFailure() throws Exception {
+    skipsRests = true;
+    queue.add("ada", List.of(ben));
+    for (int i = 0; i < 7; i++) {
+      service.next().answer(503, "");
+    }
+    Push eighth = service.next();
+    skipsRests = false;
+    restedMillis.set(0);
+    eighth.answer(503, "");
+    await().until(() -> restedMillis.get() > 0);
+
+    queue.add("dara", List.of(ben));
+
+    service.next();
+    assertThat(restedMillis).as("of the 64 s that were due").hasValueLessThan(64_000);
   }
 
   /** Fills every place, and gives one of the pushes that hold them. */

@@ -29,6 +29,13 @@ class PushServicesTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {"https://fcm.googleapis.com/fcm/send/a", "https://jmt17.google.com/fcm/send/a"})
+  void everyChannelOfChromeIsAllowedByDefault(String endpoint) {
+    assertThat(PushServices.DEFAULT.matching(endpoint)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {
         "http://push.example/a",
         "https://push.example:8443/a",

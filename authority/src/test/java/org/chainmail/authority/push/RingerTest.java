@@ -9,7 +9,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.chainmail.authority.notes.MemoryNotebook;
 import org.chainmail.authority.push.StandInService.Push;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Ring;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +64,33 @@ class RingerTest {
     ring(phones.add("cleo"));
 
     assertThat(service.next().path()).isEqualTo("/cleo");
+  }
+
+  @Test
+  void aMentionIsStoredUntilItHasGoneEvenWhileItsPhoneRests() throws Exception {
+    OwedPushes owed = new OwedPushes(new MemoryNotebook().notes("mentioned"));
+    ringer = phones.ringer(folder, Duration.ofHours(1), Optional.of(owed));
+    long ben = phones.add("ben");
+    ring(ben);
+    Push first = service.next();
+    assertThat(owed.all()).hasSize(1);
+    first.answer(201, "");
+    await().until(() -> owed.all().isEmpty());
+
+    ring(ben);
+
+    assertThat(owed.all()).hasSize(1);
+  }
+
+  @Test
+  void aSubscriptionThatTheDirectoryDoesNotKeepIsStillForEveryMessage() throws IOException {
+    Subscriptions unlisted = new Subscriptions(_ -> Optional.empty(), new MemoryNotebook());
+    PushSubscription given =
+        PushSubscription.newBuilder().setEndpoint(service.origin()).setEveryMessage(true).build();
+
+    unlisted.put(Hash.ZERO, given);
+
+    assertThat(unlisted.of(Hash.ZERO)).contains(given);
   }
 
   private void restFor(Duration rest) throws IOException {

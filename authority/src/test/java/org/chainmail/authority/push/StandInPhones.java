@@ -59,6 +59,10 @@ final class StandInPhones {
   }
 
   Ringer ringer(Path folder, Duration rest) throws IOException {
+    return ringer(folder, rest, Optional.empty());
+  }
+
+  Ringer ringer(Path folder, Duration rest, Optional<OwedPushes> owed) throws IOException {
     PushSetup setup =
         new PushSetup(
             new PushServices(List.of(service.origin()), Optional.empty()),
@@ -72,6 +76,7 @@ final class StandInPhones {
         setup,
         new PushSender(vapid, WebTrust.withAlso(List.of(service.rootFile))),
         PushKind.ORDINARY,
-        rest);
+        rest,
+        owed);
   }
 }

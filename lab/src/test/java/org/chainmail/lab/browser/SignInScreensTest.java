@@ -330,7 +330,7 @@ class SignInScreensTest extends BrowserTest {
 
   @Test
   void anIdlePhoneLocksUntilAPasskeyOpensItAndStillSaysThatSomethingIsUrgent() throws IOException {
-    Tab phone = browse(hospital.link("gus"));
+    Tab phone = browse(hospital.page().resolve("#" + hospital.link("gus").getFragment()), network);
     plugInSecurityKey(phone);
     phone.join().usePhone(360, 680);
     Conversation ward = ward("Burns", new UserId("gus"), "dressing due");
@@ -350,6 +350,10 @@ class SignInScreensTest extends BrowserTest {
     phone.page().reload();
     assertThat(phone.find("[role=alert]")).hasText("1 urgent message");
     assertThat(phone.page().content()).doesNotContain("Burns", "dressing", "airway");
+
+    network.cut();
+    assertThat(phone.find(".entrance")).containsText("No connection");
+    network.mend();
 
     phone.press("Unlock with my passkey");
     assertThat(phone.saved("airway")).isVisible();

@@ -68,6 +68,7 @@ final class Session implements FrameHandler {
   private final Allowance allowance;
   private final OpenOffers offers = new OpenOffers();
   private long[] askedAtNanos = {};
+  private long watchedAtNanos;
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
 
   /** What the next flush sends. Nearly always it is one frame, which needs no array. */
@@ -130,6 +131,9 @@ final class Session implements FrameHandler {
     int size = bytes.readableBytes();
     DeviceFrame frame = KNOWN_FIELDS.parseFrom(bytes.nioBuffer());
     charge(Allowance.tokensFor(frame), size);
+    if (frame.getWatching()) {
+      watchedAtNanos = loop.nanoTime();
+    }
     reading = true;
     if (supported == null) {
       introduce(frame);
@@ -153,6 +157,13 @@ final class Session implements FrameHandler {
     events.onIntroduced(this, supported);
     flush(); // What was held back.
     onWritabilityChanged();
+  }
+
+  /** Since it last said that it is watching. Zero for 0.5.0, which does not after a message. */
+  long silentMillis() {
+    return supported == null || supported.isBelow(Level.THREE)
+        ? 0
+        : (loop.nanoTime() - watchedAtNanos) / 1_000_000;
   }
 
   /** A bot of 0.4.0 does not say that it is shut out, as its page does. */

@@ -129,7 +129,8 @@ final class Sessions {
     return Presence.Watch.newBuilder()
         .setSession(session.id())
         .setPhone(Phones.tagOf(session.peer().id()))
-        .setOn(on);
+        .setOn(on)
+        .setSilentMs(on ? 0 : session.silentMillis());
   }
 
   synchronized void remove(Session session) {

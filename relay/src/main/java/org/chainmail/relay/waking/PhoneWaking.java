@@ -1,9 +1,11 @@
 package org.chainmail.relay.waking;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +21,7 @@ import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Ring;
+import org.chainmail.wire.authority.UserAttention;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.waking.Attentions;
@@ -35,6 +38,9 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(5);
   private static final int PHONES_PER_ROUND = 100_000;
 
+  /** Each may have muted 1,000 conversations, and together they must fit in a frame. */
+  private static final int USERS_PER_REQUEST = 200;
+
   private final DirectoryState directory;
   private final AuthorityHosts hosts;
   private final Scheduler scheduler;
@@ -46,6 +52,12 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
 
   private final ListMultimap<ConversationId, Landed> news =
       MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+
+  private boolean isLed;
+  private boolean isHandingBack;
+
+  /** By how much this node was ahead of the authority when it last handed its records back. */
+  private long leadHandedBack;
 
   private PhoneWaking(DirectoryState directory, AuthorityHosts hosts, Scheduler scheduler) {
     this.directory = directory;
@@ -77,12 +89,13 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
 
   @Override
   public void onWatches(String gateway, List<Presence.Watch> watches) {
-    watches.forEach(watch -> happened.add(() -> sleepers.onWatch(gateway, watch)));
+    long now = scheduler.nanoTime();
+    watches.forEach(watch -> happened.add(() -> sleepers.onWatch(gateway, watch, now)));
   }
 
   @Override
   public void onLinkDown(String gateway) {
-    happened.add(() -> sleepers.onLinkDown(gateway));
+    happened.add(() -> sleepers.onLinkDown(gateway, scheduler.nanoTime()));
   }
 
   /** Below level 2, no device says that it is watching. */
@@ -126,6 +139,10 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
       worker.schedule(this::poll, POLL.toNanos());
       return;
     }
+    // Before the question, at which a host that finds no leader hangs up.
+    for (int host = 0; isLed && hosts.count() > 1 && host < hosts.count(); host++) {
+      ask(host, AuthorityRequest.newBuilder().setRing(Ring.newBuilder().setLed(true)), _ -> {});
+    }
     Attentions copy = directory.attentions();
     ask(
         0,
@@ -136,10 +153,38 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
               latest.getChangedCount() > 0
                   && latest.getChangedList().getLast().getSerial() < latest.getNewest();
           worker.schedule(this::poll, hasMore ? 0 : POLL.toNanos());
-          if (reply.hasAttentionNews()) {
+          isLed = reply.hasAttentionNews();
+          if (isLed) {
             copy.apply(latest);
+            handBackIfAhead(copy.lead(latest));
           }
         });
+  }
+
+  private void handBackIfAhead(long lead) {
+    if (!isHandingBack && lead != leadHandedBack && directory.level().isAtLeast(Level.THREE)) {
+      leadHandedBack = lead;
+      List<UserAttention> all = lead == 0 ? List.of() : directory.attentions().all();
+      handBack(Lists.partition(all, USERS_PER_REQUEST).iterator());
+    }
+  }
+
+  private void handBack(Iterator<List<UserAttention>> left) {
+    isHandingBack = left.hasNext();
+    if (isHandingBack) {
+      ask(
+          0,
+          AuthorityRequest.newBuilder()
+              .setAttentionBack(AttentionNews.newBuilder().addAllChanged(left.next())),
+          reply -> {
+            if (reply.getDone()) {
+              handBack(left);
+            } else {
+              isHandingBack = false;
+              leadHandedBack = 0;
+            }
+          });
+    }
   }
 
   /** The reply is empty if no host gave one. */

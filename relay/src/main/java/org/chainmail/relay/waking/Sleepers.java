@@ -3,6 +3,7 @@ package org.chainmail.relay.waking;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,11 +32,19 @@ import org.chainmail.wire.waking.Phones;
 final class Sleepers {
   private static final int MOST_QUIET = 100_000;
 
+  /** How long a dead connection can go unnoticed. */
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(3);
+
+  private static final Duration TIME_TO_RECONNECT = Duration.ofSeconds(30);
+
   private record Due(long atNanos, long phone) {}
 
   private final DirectoryState directory;
   private final Map<String, Map<Long, Long>> watchesByGateway = new HashMap<>();
   private final Multiset<Long> watching = HashMultiset.create();
+
+  /** When a phone last got no push only because it was watching. Its connection may be dead. */
+  private final Map<Long, Long> sparedAtNanos = new HashMap<>();
 
   /** For each phone that is owed a push, its turn. Any other in {@link #turns} is void. */
   private final Map<Long, Due> owed = new HashMap<>();
@@ -50,7 +59,7 @@ final class Sleepers {
     this.directory = directory;
   }
 
-  void onWatch(String gateway, Presence.Watch watch) {
+  void onWatch(String gateway, Presence.Watch watch, long nowNanos) {
     Map<Long, Long> bySession = watchesByGateway.computeIfAbsent(gateway, _ -> new HashMap<>());
     Long before = bySession.remove(watch.getSession());
     if (before != null) {
@@ -60,12 +69,27 @@ final class Sleepers {
       bySession.put(watch.getSession(), watch.getPhone());
       watching.add(watch.getPhone());
       owed.remove(watch.getPhone());
+      sparedAtNanos.remove(watch.getPhone());
+    } else if (before != null) {
+      oweIfMissed(before, nowNanos - Duration.ofMillis(watch.getSilentMs()).toNanos(), nowNanos);
     }
   }
 
-  void onLinkDown(String gateway) {
-    watchesByGateway.getOrDefault(gateway, Map.of()).values().forEach(watching::remove);
+  void onLinkDown(String gateway, long nowNanos) {
+    for (long phone : watchesByGateway.getOrDefault(gateway, Map.of()).values()) {
+      watching.remove(phone);
+      oweIfMissed(
+          phone, nowNanos - LONGEST_SILENCE.toNanos(), nowNanos + TIME_TO_RECONNECT.toNanos());
+    }
     watchesByGateway.remove(gateway);
+  }
+
+  /** What landed after a phone last said that it was watching may never have reached it. */
+  private void oweIfMissed(long phone, long heardAtNanos, long dueNanos) {
+    Long spared = watching.contains(phone) ? null : sparedAtNanos.remove(phone);
+    if (spared != null && spared - heardAtNanos > 0) {
+      owe(phone, dueNanos);
+    }
   }
 
   void onQuiet(Append run) {
@@ -84,7 +108,7 @@ final class Sleepers {
     for (UserId member : access.members().keySet()) {
       for (Hash device : phones.of(member)) {
         Long phone = Phones.tagOf(device);
-        if (owed.containsKey(phone) || watching.contains(phone)) {
+        if (owed.containsKey(phone)) {
           continue;
         }
         authors = authors == null ? authorsOf(runs) : authors;
@@ -93,7 +117,11 @@ final class Sleepers {
             && !directory
                 .attentions()
                 .spares(member, state.conversation(), access.charter(), wallMillis)) {
-          owe(phone, nowNanos);
+          if (watching.contains(phone)) {
+            sparedAtNanos.put(phone, nowNanos);
+          } else {
+            owe(phone, nowNanos);
+          }
         }
       }
     }

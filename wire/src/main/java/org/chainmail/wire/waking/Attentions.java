@@ -1,6 +1,7 @@
 package org.chainmail.wire.waking;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,8 +9,6 @@ import java.util.function.Consumer;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Mutes;
-import org.chainmail.protocol.OffDuty;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.UserAttention;
@@ -20,11 +19,11 @@ import org.chainmail.wire.relay.Directory;
  * directory's log, so a node holds them only in memory. Thread-safe.
  */
 public final class Attentions {
-  private record Held(Optional<Mutes> mutes, Optional<OffDuty> offDuty) {}
 
-  private final Map<UserId, Held> byUser = new ConcurrentHashMap<>();
+  private final Map<UserId, AttentionRecords> byUser = new ConcurrentHashMap<>();
   private volatile Consumer<UserId> listener = _ -> {};
   private long serial;
+  private long sum;
 
   public void onChange(Consumer<UserId> next) {
     listener = next;
@@ -41,44 +40,50 @@ public final class Attentions {
     }
     for (UserAttention each : news.getChangedList()) {
       UserId user = new UserId(each.getUser());
-      byUser.put(
-          user,
-          new Held(
-              present(each.getMutes()).map(Mutes::decode),
-              present(each.getOffDuty()).map(OffDuty::decode)));
+      AttentionRecords held = byUser.getOrDefault(user, AttentionRecords.NONE);
+      AttentionRecords newest = held.withNewerOf(AttentionRecords.of(each));
+      byUser.put(user, newest);
+      sum += newest.sumOfSerials() - held.sumOfSerials();
       serial = each.getSerial();
       listener.accept(user);
     }
   }
 
+  /** For news that has been applied. Zero unless the authority lacks records that are held here. */
+  public synchronized long lead(AttentionNews news) {
+    return serial == news.getNewest() ? sum - news.getSum() : 0;
+  }
+
+  public List<UserAttention> all() {
+    return byUser.entrySet().stream()
+        .map(it -> it.getValue().toMessage(it.getKey()).build())
+        .toList();
+  }
+
   /** Whether what is not urgent in a conversation is to leave a user in peace. */
   public boolean spares(UserId user, ConversationId id, Charter charter, long nowMillis) {
-    Held held = byUser.get(user);
+    AttentionRecords held = byUser.get(user);
     return held != null
-        && (held.offDuty.filter(it -> it.holdsAt(nowMillis)).isPresent()
-            || held.mutes.filter(it -> it.covers(id, charter)).isPresent());
+        && (held.offDuty().filter(it -> it.holdsAt(nowMillis)).isPresent()
+            || held.mutes().filter(it -> it.covers(id, charter)).isPresent());
   }
 
   public Optional<ByteString> offDutyAt(UserId user, long millis) {
     return Optional.ofNullable(byUser.get(user))
-        .flatMap(Held::offDuty)
+        .flatMap(AttentionRecords::offDuty)
         .filter(it -> it.holdsAt(millis))
         .map(it -> Protos.bytes(it.encode()));
   }
 
   /** For that user's devices alone. */
   public Optional<Directory> ownOf(UserId user) {
-    Held held = byUser.get(user);
+    AttentionRecords held = byUser.get(user);
     if (held == null) {
       return Optional.empty();
     }
     Directory.Builder own = Directory.newBuilder();
-    held.mutes.ifPresent(it -> own.setMutes(Protos.bytes(it.encode())));
-    held.offDuty.ifPresent(it -> own.addOffDuty(Protos.bytes(it.encode())));
+    held.mutes().ifPresent(it -> own.setMutes(Protos.bytes(it.encode())));
+    held.offDuty().ifPresent(it -> own.addOffDuty(Protos.bytes(it.encode())));
     return Optional.of(own.build());
-  }
-
-  private static Optional<byte[]> present(ByteString field) {
-    return Optional.of(field).filter(it -> !it.isEmpty()).map(ByteString::toByteArray);
   }
 }

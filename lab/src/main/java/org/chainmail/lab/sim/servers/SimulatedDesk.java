@@ -82,7 +82,7 @@ final class SimulatedDesk implements Gate {
               Enrolled.newBuilder()
                   .addAllWitnesses(
                       Lists.transform(authority.witnesses(), it -> it.address().toString())));
-      case WAKE, MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES ->
+      case WAKE, MUTE, GO_OFF_DUTY, ATTENTION_BACK, SUMMONS_OF, OWN_SUMMONSES ->
           authority.paging().answer(request, device.subject());
       case PUSH_SUBSCRIPTION -> {
         authority.subscribe(device);

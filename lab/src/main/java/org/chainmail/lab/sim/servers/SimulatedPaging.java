@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -81,6 +82,7 @@ public final class SimulatedPaging implements Summoner.Means {
       kind -> notes.computeIfAbsent(kind, _ -> new MemoryNotes(new LinkedHashMap<>()));
   private final InstantSource clock;
   private AttentionRegister attention;
+  private SigningKey key;
   private Summoner summoner;
   private final Map<UserId, Timetable> timetables = new TreeMap<>();
 
@@ -117,7 +119,21 @@ public final class SimulatedPaging implements Summoner.Means {
     }
   }
 
+  /** Gives what restores the mutes and absences as they are now. */
+  public Runnable backUpAttention() {
+    Map<Hash, ByteString> backup = new LinkedHashMap<>(attentionNotes());
+    return () -> {
+      notes.put(AttentionRegister.NOTES, new MemoryNotes(new LinkedHashMap<>(backup)));
+      signWith(key);
+    };
+  }
+
+  public Map<Hash, ByteString> attentionNotes() {
+    return Objects.requireNonNull(notes.get(AttentionRegister.NOTES)).all();
+  }
+
   final void signWith(SigningKey key) {
+    this.key = key;
     try {
       attention = new AttentionRegister(notebook, directory, key, clock);
 
@@ -144,6 +160,10 @@ public final class SimulatedPaging implements Summoner.Means {
         case GO_OFF_DUTY -> reply.setAttention(attention.goOffDuty(asker, request.getGoOffDuty()));
         case ATTENTION_AFTER ->
             reply.setAttentionNews(attention.after(request.getAttentionAfter()));
+        case ATTENTION_BACK -> {
+          attention.takeBack(request.getAttentionBack());
+          yield reply.setDone(true);
+        }
         case SUMMONS_OF ->
             reply.setSummonsReport(summoner.report(asker, Protos.hash(request.getSummonsOf())));
         case OWN_SUMMONSES -> reply.setSummonses(summoner.calling(asker));

@@ -1,0 +1,11 @@
+# Chromium, and Chrome outside its stable channel, could not be woken
+
+**Found by.** An independent check by a model.
+
+**How it showed.** From reading, as a lead: such a browser would be told that the hospital does not use its push service.
+
+**Cause.** Chromium's source gives those builds endpoints at `jmt17.google.com` (`kPushMessagingStagingGcmEndpoint`), which the default list lacked.
+
+**Fix.** It is on the list. No real push service was tried.
+
+**Test.** `PushServicesTest.everyChannelOfChromeIsAllowedByDefault`.

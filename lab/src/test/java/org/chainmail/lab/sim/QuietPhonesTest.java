@@ -1,0 +1,125 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.people.Absence;
+import org.chainmail.device.host.Done;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.lab.sim.servers.SimulatedPaging;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.PushSubscription;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A phone is left in peace only by its user's newest word, or while it really is in use. */
+class QuietPhonesTest extends DisasterWard {
+  private final SimulatedPaging paging = site.authority().paging();
+
+  @BeforeEach
+  void subscribeTheNurse() {
+    site.openDesk();
+    // A device is told of the authority when it connects.
+    List.of(sister, doctor, nurse).forEach(device -> device.cutFrom(ServerRole.RELAY));
+    settle();
+    PushSubscription phone = PushSubscription.newBuilder().setEveryMessage(true).build();
+    this.<Done>await(nurse, (it, done) -> it.wakeThrough(phone, done));
+    settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void noRestoreOfTheAuthorityBringsBackAMuteOrAnAbsence(long seed) {
+    Random random = new Random(seed);
+    List<Runnable> backups = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      boolean muted = random.nextInt(3) == 0;
+      boolean off = random.nextInt(3) == 0;
+      this.<Done>await(nurse, (it, done) -> it.attention().setMuted(ward, muted, done));
+      setOffDuty(nurse, off, Optional.empty());
+      backups.add(paging.backUpAttention());
+      suspend(nurse);
+
+      backups.get(random.nextInt(backups.size())).run();
+      if (i % 2 == 1) { // Then only her phone has the newest.
+        relay.nodes().forEach(node -> node.machine().kill());
+        relay.nodes().forEach(SimulatedNode::start);
+        settle();
+        wake(nurse);
+        suspend(nurse);
+      }
+      settle();
+
+      paging.rung.clear();
+      post(sister, Content.of("routine"));
+      assertThat(paging.rung.isEmpty()).as("left in peace in round %d", i).isEqualTo(muted || off);
+      assertThat(absenceOf(nurse).isPresent()).as("off duty in round %d", i).isEqualTo(off);
+      wake(nurse);
+    }
+  }
+
+  @Test
+  void nodesGiveARestoredAuthorityTheAbsenceOfSomeoneWhosePhoneIsOff() {
+    Runnable restore = paging.backUpAttention();
+    setOffDuty(nurse, true, Optional.empty());
+    suspend(nurse);
+
+    restore.run();
+    settle();
+
+    assertThat(paging.attentionNotes()).hasSize(1);
+  }
+
+  @Test
+  void someoneWhoIsOffDutyCoversOnlyOnceSheIsBack() {
+    setOffDuty(doctor, true, Optional.of(nurse.user()));
+    setOffDuty(nurse, true, Optional.empty());
+    assertThat(absenceOf(doctor).orElseThrow().describe(Long::toString))
+        .endsWith("is off duty too.");
+    assertThat(absenceOf(doctor).flatMap(Absence::cover)).isEmpty();
+
+    setOffDuty(nurse, false, Optional.empty());
+
+    assertThat(absenceOf(doctor).flatMap(Absence::cover)).isPresent();
+  }
+
+  @Test
+  void aPhoneThatLostItsSignalInUseIsWokenOnlyForWhatCameAfterThat() {
+    for (boolean isMissed : List.of(false, true)) {
+      post(sister, Content.of("seen"));
+      Runnable signal = nurse.machine().unplug();
+      if (isMissed) {
+        post(sister, Content.of("missed"));
+      }
+      suspend(nurse);
+      settle();
+      signal.run();
+      world.runFor(Duration.ofMinutes(3));
+
+      assertThat(paging.rung).hasSize(isMissed ? 1 : 0);
+      wake(nurse);
+    }
+  }
+
+  private void setOffDuty(SimulatedDevice device, boolean off, Optional<UserId> cover) {
+    long until =
+        off ? now(device, it -> it.time().hospitalMillis()) + Duration.ofHours(8).toMillis() : 0;
+    this.<Done>await(device, (it, done) -> it.attention().goOffDuty(until, cover, done));
+    settle();
+  }
+
+  private Optional<Absence> absenceOf(SimulatedDevice device) {
+    List<Absence> found =
+        await(sister, (it, result) -> it.attention().absences(List.of(device.user()), result));
+    return found.stream().findAny();
+  }
+}

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.Charter;
 import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -119,29 +120,45 @@ final class AuditCommand extends Action {
                   Optional.empty());
           check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, all));
         }
-        sound.parts().forEach(part -> report(part.head(), part.state().head(), revoked));
+        long heldBefore = -1;
+        for (Audit.SoundExport part : sound.parts()) {
+          report(part, heldBefore, revoked);
+          heldBefore = part.state().head().index();
+        }
         yield Exit.DONE;
       }
     };
   }
 
-  private void report(SignedHead signed, Head head, List<UserId> revokedNodes) {
+  /** {@code heldBefore} is the last index that the file holds of the part before, or -1. */
+  private void report(Audit.SoundExport part, long heldBefore, List<UserId> revokedNodes) {
+    SignedHead signed = part.head();
+    Head head = part.state().head();
+    Optional<Charter.Restored> lacked =
+        part.state().access().charter().restored().filter(old -> old.lastAgreed() > heldBefore);
     Receipt receipt = signed.receipt();
     UserId exporter = signed.member().subject();
     print(
-        "SOUND: entries 0 to %d of conversation %s are signed, linked and within the rules.\nNode %s and member %s signed the head, %s."
+        "SOUND: entries 0 to %d of conversation %s are signed, linked and within the rules.\nNode %s and member %s signed the head, %s.%s"
             .formatted(
                 head.index(),
                 receipt.conversation(),
                 receipt.node().subject(),
                 exporter,
-                head.hash()),
+                head.hash(),
+                lacked
+                    .map(
+                        old ->
+                            "\nNOT THE WHOLE WARD: it continues %s after a restore, and this file lacks entries %d to %d of that."
+                                .formatted(old.predecessor(), heldBefore + 1, old.lastAgreed()))
+                    .orElse("")),
         new JsonObject()
             .put("finding", "sound")
             .put("conversation", receipt.conversation())
             .put("index", head.index())
             .put("hash", head.hash())
             .put("exported_by", exporter)
+            .put("lacks_earlier_part", lacked.map(Charter.Restored::predecessor).orElse(null))
             .put("revoked_nodes", revokedNodes));
   }
 

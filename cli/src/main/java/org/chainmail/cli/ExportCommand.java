@@ -1,5 +1,10 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.evidence.SignedHead;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Charter;
+import java.util.Optional;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
@@ -52,29 +57,42 @@ final class ExportCommand extends DeviceAction {
   int run(Device device) throws Exception {
 
     Conversation conversation = find(device, name);
-    boolean current = form.evidence || catchesUp(conversation);
+    boolean current = form.evidence || device.heads().checkWard(conversation.id(), patience).get();
     Summary summary = conversation.summary().get();
     if (!current && summary.oldest() > 0) {
       throw new CommandFailure(noAnswer() + " The older history is not on this device.");
     }
-    var _ =
-        writeWhole(
-            file,
-            out -> {
-              write(device, summary, out);
-              return file;
-            });
+    List<Conversation> ward = Successors.partsOf(device, conversation);
+    // What comes while the file is written is not in it.
+    List<Summary> before = ward.stream().flatMap(part -> stored(part).stream()).toList();
+    boolean wantsAll = form.transcript || !ConversationFinder.isIdOf(name, conversation);
+    ConversationId first =
+        writeWhole(file, out -> write(device, summary, wantsAll, out)).orElse(ward.getFirst().id());
     print(
         "Wrote " + file + ".",
         new JsonObject().put("conversation", summary.id()).put("file", file));
     if (!current) {
       tell(noAnswer() + " The file holds what this device has, and there may be newer messages.");
     }
+    if (form.evidence) {
+      return Exit.DONE;
+    }
+    List<Summary> written = before.stream().dropWhile(part -> !part.id().equals(first)).toList();
+    Optional<Charter.Restored> leftOut = conversation.part(first).summary().get().charter().restored();
+    leftOut.ifPresent(
+        old -> tell("It leaves out the part from before a restore, " + old.predecessor() + "."));
+    boolean isWhole =
+        current && written.stream().allMatch(this::isWhole) && (leftOut.isEmpty() || !wantsAll);
+    return Successors.conclude(
+        this,
+        Successors.onFrom(device, conversation.part(first)),
+        isWhole ? Exit.DONE : Exit.PENDING);
+  }
+
+  private boolean isWhole(Summary part) {
     boolean lacksKey =
-        (form.transcript || form.keys) && summary.status().waitingFor().contains(Status.Wait.KEY);
-    return form.evidence
-        ? Exit.DONE
-        : concludeShowing(conversation, current && !lacksKey ? Exit.DONE : Exit.PENDING);
+        part.status().waitingFor().contains(Status.Wait.KEY) || part.shown() < part.head().index();
+    return part.status().missing().isEmpty() && !(lacksKey && (form.transcript || form.keys));
   }
 
   interface Writing<T, E extends Exception> {
@@ -100,7 +118,8 @@ final class ExportCommand extends DeviceAction {
     }
   }
 
-  private void write(Device device, Summary summary, OutputStream out) throws IOException {
+  /** Gives the first part of an export. */
+ private Optional<ConversationId> write(Device device, Summary summary, boolean wantsAll, OutputStream out) throws IOException {
     if (form.evidence) {
       out.write(evidenceIn(summary.status()).encode());
     } else if (form.transcript) {
@@ -108,8 +127,13 @@ final class ExportCommand extends DeviceAction {
       Transcript.write(device, summary.id(), ZoneId.systemDefault(), text);
       text.flush();
     } else {
-      Exports.write(device, summary.id(), form.keys, out);
+      SignedHead head =
+          wantsAll
+              ? Exports.writeWard(device, summary.id(), form.keys, out)
+              : Exports.write(device, summary.id(), form.keys, out);
+      return Optional.of(head.receipt().conversation());
     }
+    return Optional.empty();
   }
 
   private static Evidence evidenceIn(Status status) {

@@ -85,9 +85,7 @@ final class PipeFollow {
 
   /** A later part is joined once the one before it has been given. */
   private void joinIfFirstPart(ConversationId id) {
-    Conversation conversation = device.conversation(id);
-    if (DeviceAction.stored(conversation).filter(it -> it.shown() >= 0).isPresent()
-        && Successors.before(device, conversation).isEmpty()) {
+    if (Successors.isFirst(device, id)) {
       join(id);
     }
   }
@@ -110,10 +108,13 @@ final class PipeFollow {
 
   private void follow(Conversation conversation, long from) {
     Piped given = shown.apply(conversation);
-    Playback playback = new Playback(action, conversation, given.reading(), /* following= */ true);
+    Playback playback = new Playback(action, device, conversation, given.reading(), /* following= */ true);
     playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {
       conversation.catchUp().get();
+      Successors.gapBefore(device, conversation)
+          .filter(_ -> request.all())
+          .ifPresent(gap -> warn(conversation, gap));
       playback.follow(
           () ->
               given.write(
@@ -126,13 +127,7 @@ final class PipeFollow {
                               .put("ref", request.ref()));
                     }
                   }),
-          warning ->
-              output.emit(
-                  new JsonObject()
-                      .put("event", "warning")
-                      .put("ref", request.ref())
-                      .put("conversation", conversation.id())
-                      .put("text", warning)),
+          warning -> warn(conversation, warning),
           successor -> {
             given.onLedOn();
             output.emit(
@@ -148,6 +143,15 @@ final class PipeFollow {
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
       end(conversation, FailureReporter.explain(e));
     }
+  }
+
+  private void warn(Conversation conversation, String warning) {
+    output.emit(
+        new JsonObject()
+            .put("event", "warning")
+            .put("ref", request.ref())
+            .put("conversation", conversation.id())
+            .put("text", warning));
   }
 
   private void end(Conversation conversation, String why) {

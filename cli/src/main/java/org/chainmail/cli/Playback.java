@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.chainmail.client.Device;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -42,7 +43,8 @@ final class Playback implements DeviceListener {
   private static final int FAILURES_BEFORE_WARNING = 5;
 
   private final DeviceAction action;
-  private final Conversation conversation;
+  private final Device device;
+ private final Conversation conversation;
   private final Reading reading;
   private final boolean following;
   private final Semaphore changes = new Semaphore(0);
@@ -58,7 +60,8 @@ final class Playback implements DeviceListener {
   /** Printed, and not yet given in a mark, since a read failed half way. */
   private long unmarked;
 
-  Playback(DeviceAction action, Conversation conversation, Reading reading, boolean following) {
+  Playback(DeviceAction action, Device device, Conversation conversation, Reading reading, boolean following) {
+ this.device = device;
     this.following = following;
     this.action = action;
     this.warn = action::tell;
@@ -228,12 +231,12 @@ final class Playback implements DeviceListener {
         warn.accept("You are not a member, so nothing more will come unless you are added again.");
       }
       wasMember = isMember;
-      if (!ledOn
-          && summary.successor().isPresent()
-          && !onSuccessor.test(summary.successor().get())) {
+      Optional<ConversationId> successor =
+          ledOn || summary.successor().isEmpty() ? Optional.empty() : nextPart();
+      if (successor.isPresent() && !onSuccessor.test(successor.get())) {
         return;
       }
-      ledOn = summary.successor().isPresent();
+      ledOn |= successor.isPresent();
       if (warnings.holdsOneBack()) {
         var _ = awaitChange(WAKE_INTERVAL);
       } else {
@@ -241,6 +244,11 @@ final class Playback implements DeviceListener {
         changes.drainPermits();
       }
     }
+  }
+
+  /** Empty until all of this part has been printed. */
+  Optional<ConversationId> nextPart() {
+    return Successors.after(device, conversation.id(), next - 1);
   }
 
   /** Word of a revocation can come after the messages that it disowns. */

@@ -52,7 +52,8 @@ final class ReadCommand extends DeviceAction {
       throw misuse("Give --last or --from, not both");
     }
     Conversation conversation = find(device, name);
-    boolean caughtUp = catchesUp(conversation);
+    // A fork freezes it before anything is shown.
+    boolean caughtUp = device.heads().checkWard(conversation.id(), patience).get();
     laterNumbers = new LaterNumbers(this, device, name, conversation);
     if (from != null) {
       // In the oldest part, a position from a later one repeats messages but skips none.
@@ -79,7 +80,10 @@ final class ReadCommand extends DeviceAction {
     if (follow) {
       followPartsBefore(device, conversation);
     }
-    return read(device, conversation, caughtUp, start);
+    Optional<String> gap = left > 0 ? Successors.gapBefore(device, conversation) : Optional.empty();
+    gap.ifPresent(this::tell);
+    return Math.max(
+        gap.isPresent() ? Exit.PENDING : Exit.DONE, read(device, conversation, caughtUp, start));
   }
 
   /** {@code --last} leaves out what they hold now, but not what is handed back to them. */
@@ -87,7 +91,7 @@ final class ReadCommand extends DeviceAction {
     Conversation old = Successors.before(device, first).orElse(null);
     if (old != null) {
       Printed shown = new Printed(device, old);
-      Playback playback = new Playback(this, old, shown.reading(), true);
+      Playback playback = new Playback(this, device, old, shown.reading(), true);
       device.listen(playback);
       playback.startAt(old.summary().get().shown() + 1);
       followLateEntries(old, playback, shown);
@@ -98,13 +102,13 @@ final class ReadCommand extends DeviceAction {
   private int read(Device device, Conversation conversation, boolean caughtUp, long start)
       throws Exception {
     Printed shown = new Printed(device, conversation);
-    Playback playback = new Playback(this, conversation, shown.reading(), follow);
+    Playback playback = new Playback(this, device, conversation, shown.reading(), follow);
     device.listen(playback);
     if (stored(conversation).isEmpty()) {
       throw new CommandFailure(noAnswer() + " This device has nothing of that conversation yet.");
     }
     boolean hasKeys = awaitKeys(conversation, playback);
-    device.heads().check(conversation.id()).get(); // A fork freezes it before anything is shown.
+    
     if (!json && Successors.partsOf(device, conversation).size() > 1) {
       out().println("--- Part " + conversation.id() + ": give this id with a number below ---");
       Objects.requireNonNull(laterNumbers).onShown(conversation.id());
@@ -122,8 +126,12 @@ final class ReadCommand extends DeviceAction {
     }
     new Reminders(this, device, conversation).tellReader(shown.reading());
     Optional<ConversationId> successor = conversation.summary().join().successor();
-    if (successor.isPresent()) {
-      int status = concludeShowing(conversation, caughtUp ? Exit.DONE : Exit.PENDING);
+    boolean isWhole = successor.isEmpty() || playback.nextPart().isPresent();
+    if (successor.isPresent() && (isWhole || !follow)) {
+      if (!isWhole) {
+        tell("The last entries of this part cannot be shown yet. Read it again.");
+      }
+      int status = concludeShowing(conversation, caughtUp && isWhole ? Exit.DONE : Exit.PENDING);
       if (follow) {
         followLateEntries(conversation, playback, shown);
       }

@@ -150,9 +150,15 @@ final class RecordsCommands {
         throw misuse("--to is before --from");
       }
       Conversation conversation = find(device, name);
-      if (!catchesUp(conversation)) {
+      if (!device.heads().checkWard(conversation.id(), patience).get()) {
         throw new CommandFailure(noAnswer() + " An extract needs the relay, for proofs and files.");
       }
+      List<Conversation> onward = Successors.onFrom(device, conversation);
+      // What comes while the file is written may not be in it.
+      boolean wasBehind =
+          onward.stream()
+              .flatMap(part -> stored(part).stream())
+              .anyMatch(part -> part.status().missing().isPresent());
       Extracted got =
           ExportCommand.writeWhole(
               file, out -> conversation.extract(startOf(from), startOf(to.plusDays(1)), out));
@@ -185,7 +191,8 @@ final class RecordsCommands {
         tell(
             "This device lacks a key. If a member's device has it and comes online, a new extract may hold more.");
       }
-      return concludeShowing(conversation, mayOpen ? Exit.PENDING : Exit.DONE);
+      boolean isWhole = !mayOpen && !wasBehind && got.missingFiles() == 0;
+      return Successors.conclude(this, onward, isWhole ? Exit.DONE : Exit.PENDING);
     }
 
     private static Instant startOf(LocalDate day) {

@@ -58,10 +58,7 @@ final class StatusCommand extends DeviceAction {
                   : Wording.table(
                       all.stream().filter(each -> each.successor().isEmpty()).toList()));
     }
-    for (Summary summary : all) {
-      Wording.ownWarnings(summary)
-          .forEach(warning -> tell(Wording.shortId(summary.id()) + ": " + warning));
-    }
+    all.forEach(this::tellWarningsOf);
     all.stream().findFirst().flatMap(any -> Wording.staleList(any.status())).ifPresent(this::tell);
     // One that has been continued waits for nothing more.
     Successors successors = new Successors(device, all);
@@ -92,8 +89,7 @@ final class StatusCommand extends DeviceAction {
   }
 
   private int showOne(Device device, Conversation conversation) throws Exception {
-    boolean caughtUp = catchesUp(conversation);
-    device.heads().check(conversation.id()).get();
+    boolean caughtUp = device.heads().checkWard(conversation.id(), patience).get();
     if (acknowledge) {
       conversation.acknowledgeAlarms().get();
     }
@@ -104,7 +100,17 @@ final class StatusCommand extends DeviceAction {
     print(detail(summary, successors), json(summary));
     Wording.warnings(summary).forEach(this::tell);
     tellOfAudience(conversation);
-    return exitStatus(List.of(summary), caughtUp);
+    List<Summary> ward = new ArrayList<>(List.of(summary));
+    for (Conversation part : Successors.partsOf(device, conversation)) {
+      stored(part).filter(_ -> !part.id().equals(summary.id())).ifPresent(ward::add);
+    }
+    ward.stream().skip(1).forEach(this::tellWarningsOf);
+    return exitStatus(ward, caughtUp);
+  }
+
+  private void tellWarningsOf(Summary summary) {
+    Wording.ownWarnings(summary)
+        .forEach(warning -> tell(Wording.shortId(summary.id()) + ": " + warning));
   }
 
   private int exitStatus(List<Summary> shown, boolean caughtUp) {

@@ -80,6 +80,35 @@ final class Successors {
                     .equals(Optional.of(next.id())));
   }
 
+  /** Where a reader goes on who has been given this part through an index. */
+  static Optional<ConversationId> after(Device device, ConversationId part, long given) {
+    return device.thread().call(core -> core.conversation(part).history().partAfter(given)).join();
+  }
+
+  /** Whether no earlier part leads to this one, or is on its way. */
+  static boolean isFirst(Device device, ConversationId part) {
+    return device.thread().call(core -> core.conversation(part).history().isFirstPart()).join();
+  }
+
+  /** A warning, if this part continues one that the device has not got to its end. */
+  static Optional<String> gapBefore(Device device, Conversation part) {
+    return DeviceAction.stored(part)
+        .filter(it -> it.members().containsKey(device.user()) && before(device, part).isEmpty())
+        .flatMap(summary -> summary.charter().restored())
+        .map(
+            restored ->
+                "MESSAGES MISSING: this continues %s after a restore, and this device cannot join the two yet. Earlier messages may come later."
+                    .formatted(restored.predecessor()));
+  }
+
+  /** Warns of whatever is wrong with these parts of a ward, and gives the worst exit status. */
+  static int conclude(DeviceAction action, List<Conversation> parts, int exitStatus) {
+    for (Conversation part : parts) {
+      exitStatus = Math.max(exitStatus, action.concludeShowing(part, exitStatus));
+    }
+    return exitStatus;
+  }
+
   static boolean isStopped(Summary summary) {
     return summary.status().isStopped();
   }

@@ -1,5 +1,6 @@
 package org.chainmail.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,15 @@ public final class Heads {
    */
   public CompletableFuture<Optional<Confirmation>> check(ConversationId conversation) {
     return thread.ask((core, result) -> core.heads().check(conversation, result));
+  }
+
+  /**
+   * Catches up in every part of a ward, and then {@linkplain #check checks} each. Gives false if the
+   * relay did not answer, after supplying nothing for this long.
+   */
+  public CompletableFuture<Boolean> checkWard(ConversationId anyPart, Duration patience) {
+    return thread.ask(
+        (core, result) -> core.conversation(anyPart).history().check(patience, result));
   }
 
   /**

@@ -11,7 +11,7 @@ public interface DeviceListener {
   /** How many entries a device goes back for those that it missed before it met a conversation. */
   int LOOK_BACK = 10_000;
 
-  /** Each new message once, in chain order, this device's own included. */
+  /** Each new message once, in the ward's order across restores, this device's own included. */
   default void onMessage(Message message) {}
 
   /**
@@ -25,7 +25,7 @@ public interface DeviceListener {
   /**
    * These entries came after the user's admission and will not be announced. The device met the
    * conversation more than {@link #LOOK_BACK} entries after them, or the relay did not supply them.
-   * {@code Conversation.from} can still read them.
+   * {@code Conversation.from} can still read them. Those that a restore lost are announced if they are handed back, after later ones.
    */
   default void onGap(ConversationId conversation, long from, long through) {}
 

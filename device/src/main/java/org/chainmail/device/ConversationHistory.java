@@ -1,5 +1,10 @@
 package org.chainmail.device;
 
+import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.chain.Seam;
+import org.chainmail.client.store.View;
+import java.time.Duration;
+import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -93,11 +98,9 @@ public final class ConversationHistory implements MessageSource {
   public void follow(
       long index, Consumer<Message> reader, Consumer<Message> unlocked, BooleanSupplier open) {
     boolean[] ledOn = {false};
-    Runnable leadOn =
-        () ->
-            parts
-                .wardParts
-                .successorOf(id)
+    LongConsumer leadOn =
+        given ->
+            partAfter(given)
                 .filter(_ -> !ledOn[0])
                 .ifPresent(
                     next -> {
@@ -105,6 +108,32 @@ public final class ConversationHistory implements MessageSource {
                       of(next).follow(0, reader, unlocked, open);
                     });
     active().timeline().follow(bounded(index), reader, unlocked, open, leadOn);
+  }
+
+  /**
+   * Where a reader goes on who has been given this part through an index. Every reader steps over a
+   * restore by this, so that none gives a later part before the end of this one.
+   */
+  public Optional<ConversationId> partAfter(long given) {
+    return parts.wardParts.successorOf(id).filter(_ -> given >= parts.conversations.headIndex(id));
+  }
+
+  /** Whether a reader of everything begins here, since no earlier part leads here or is coming. */
+  public boolean isFirstPart() {
+    View view = active().state.view();
+    return parts.listeners.toldThrough(id, view.shown()) >= 0
+        && Seam.before(view, parts.store)
+            .filter(seam -> KnownSuccessor.isChosen(view, seam.old(), parts.store))
+            .isEmpty()
+        && !parts.listeners.held.covers(id);
+  }
+
+  /**
+   * Brings every part up to date and holds it against the witness. Gives whether the relay
+   * answered. Patience is renewed for as long as entries arrive.
+   */
+  public void check(Duration patience, Callback<Boolean> result) {
+    WardCheck.run(id, parts, patience, result);
   }
 
   public void review() {
@@ -124,12 +153,19 @@ public final class ConversationHistory implements MessageSource {
     if (!active().state.exists()) {
       throw new MalformedException("there is no conversation " + id);
     }
-    List<ConversationId> held =
-        parts().stream().filter(it -> of(it).active().state.exists()).toList();
-    return new JoinedParts(held.stream().map(it -> of(it).transcriptAmong(held, time)).toList());
+    return new JoinedParts(
+        listed ->
+            WardCheck.runBriefly(
+                id, parts, parts.steps.deferred(listed).from(fresh -> transcripts(fresh, time))));
   }
 
-  private TranscriptParts transcriptAmong(List<ConversationId> all, LongFunction<String> time) {
+  private List<TranscriptParts> transcripts(boolean fresh, LongFunction<String> time) {
+    List<ConversationId> held =
+        parts().stream().filter(it -> of(it).active().state.exists()).toList();
+    return held.stream().map(it -> of(it).transcriptAmong(held, fresh, time)).toList();
+  }
+
+  private TranscriptParts transcriptAmong(List<ConversationId> all, boolean fresh, LongFunction<String> time) {
     return new TranscriptParts(
         parts.steps,
         summary(),
@@ -137,15 +173,27 @@ public final class ConversationHistory implements MessageSource {
         part -> parts.conversations.get(part).timeline(),
         new ConversationReading(parts.user(), this),
         parts.loadedColleagues(),
-        parts.relay.isOnline(),
-        time);
+        fresh, time);
   }
 
+  /** From the ward's first part, or the first after one that an export can no longer show. */
+  public ExportParts exportWard(boolean discloseKeys) {
+    ConversationHistory first = this;
+    for (ConversationId part : parts.wardParts.before(id).reversed()) {
+      if (ExportParts.wasErasedLater(of(part).active().state)) {
+        break;
+      }
+      first = of(part);
+    }
+    return first.export(discloseKeys);
+  }
+
+  /** From this part on. */
   public ExportParts export(boolean discloseKeys) {
     return new ExportParts(
         id,
         parts.conversations,
-        new ConversationCore(id, parts)::catchUp,
+        result -> WardCheck.runBriefly(id, parts, result),
         parts.services,
         discloseKeys);
   }

@@ -256,6 +256,7 @@ final class DeviceParts {
     others.adoptSendsLeft();
     background.start();
     store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
+    listeners.held.load().forEach(conversations::review);
     others.watch();
   }
 

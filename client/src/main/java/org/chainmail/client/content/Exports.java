@@ -27,4 +27,17 @@ public final class Exports {
         .write(core -> core.conversation(id).history().export(discloseKeys), out)
         .head();
   }
+
+  /**
+   * As {@link #write}, with the parts from before a restore too. It leaves out one that the device
+   * cannot get or that was erased afterwards, so see which part the head is of.
+   */
+  public static SignedHead writeWard(
+      Device device, ConversationId anyPart, boolean discloseKeys, OutputStream out)
+      throws IOException {
+    return device
+        .thread()
+        .write(core -> core.conversation(anyPart).history().exportWard(discloseKeys), out)
+        .head();
+  }
 }

@@ -50,6 +50,13 @@ public record WardParts(KnownDecrees decrees, DeviceStore store) {
         .toList();
   }
 
+  public boolean hasKeyAfter(ConversationId part) {
+    return line(part).stream()
+        .skip(1)
+        .map(store::view)
+        .anyMatch(later -> later != null && !later.keyring().keys().isEmpty());
+  }
+
   boolean isRestored(ConversationId id) {
     return decrees.notice(id).isPresent();
   }

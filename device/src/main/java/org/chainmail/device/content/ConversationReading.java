@@ -68,8 +68,12 @@ public class ConversationReading {
     this.annotator = new Annotator(source, me, wantedLater);
   }
 
-  boolean isKeeperOf(Summary summary) {
-    return summary.charter().isKeeper(me);
+  /** Of this part, or of a later one, whose keeper keeps all that came before. */
+  boolean isKeeper() {
+    ConversationId own = source.summary().id();
+    List<ConversationId> parts = source.parts();
+    return parts.subList(parts.indexOf(own), parts.size()).stream()
+        .anyMatch(part -> source.of(part).summary().charter().isKeeper(me));
   }
 
   /** Changes when messages that were already read may now read differently. */

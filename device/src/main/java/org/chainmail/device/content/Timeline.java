@@ -1,5 +1,6 @@
 package org.chainmail.device.content;
 
+import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,12 +75,13 @@ public record Timeline(
         : Optional.of(items(state.entries(from, Math.min(through, view.shown()))));
   }
 
+  /** {@code onLevel} is given the last index that it has got past, whenever no more is shown. */
   public void follow(
       long index,
       Consumer<Message> reader,
       Consumer<Message> unlocked,
       BooleanSupplier open,
-      Runnable onLevel) {
+      LongConsumer onLevel) {
     LockedMessages locked = new LockedMessages(state);
     Scan scan = new Scan(index, 0);
     waiters.until(
@@ -97,7 +99,7 @@ public record Timeline(
             give(items(opened), unlocked, open);
           }
           if (scan.next > through) {
-            onLevel.run();
+            onLevel.accept(scan.next - 1);
             return false;
           }
           if (scan.next < view.origin().oldest()) {
@@ -113,7 +115,7 @@ public record Timeline(
             if (through < view.shown()) {
               waiters.wakeInNextStep();
             } else {
-              onLevel.run();
+              onLevel.accept(through);
             }
           }
           return false;

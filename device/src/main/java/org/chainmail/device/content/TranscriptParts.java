@@ -48,12 +48,13 @@ public final class TranscriptParts implements Parts {
   private final Function<ConversationId, Timeline> timelines;
   private final ConversationReading reading;
   private final ColleagueLookups colleagues;
-  private final boolean online;
+  private final boolean fresh;
   private final LongFunction<String> time;
+  private final boolean isKeepers;
   private Stage stage = Stage.FETCH;
   private long next;
 
-  /** {@code transcribed} has every part in the same file, and {@code time} words a Unix time. */
+  /** {@code transcribed} has every part in the same file, {@code fresh} says that the relay has just answered, and {@code time} words a Unix time. */
   public TranscriptParts(
       Steps steps,
       Summary summary,
@@ -61,7 +62,7 @@ public final class TranscriptParts implements Parts {
       Function<ConversationId, Timeline> timelines,
       ConversationReading reading,
       ColleagueLookups colleagues,
-      boolean online,
+      boolean fresh,
       LongFunction<String> time) {
     this.steps = steps;
     this.summary = summary;
@@ -69,8 +70,9 @@ public final class TranscriptParts implements Parts {
     this.timelines = timelines;
     this.reading = reading;
     this.colleagues = colleagues;
-    this.online = online;
+    this.fresh = fresh;
     this.time = time;
+    isKeepers = reading.isKeeper();
   }
 
   @Override
@@ -85,7 +87,7 @@ public final class TranscriptParts implements Parts {
       case FETCH -> {
         List<ConversationId> later = reading.unfetchedLaterParts(summary);
         if (later.isEmpty()) {
-          stage = online ? Stage.LOOK_UP : Stage.ANNOTATE;
+          stage = fresh ? Stage.LOOK_UP : Stage.ANNOTATE;
         }
         // Fetches all the rest, faster than reading back to it would.
         read(later.isEmpty() ? summary.id() : later.getFirst(), 0, text.from(_ -> ""));
@@ -147,13 +149,16 @@ public final class TranscriptParts implements Parts {
       summary.restoreCaution().ifPresent(it -> text.append("\n" + it + "\n"));
       text.append(
           summary.id().equals(transcribed.getLast())
-              ? "\nEnd of transcript.\n"
+              ? (fresh ? "" : "\nThe relay did not answer, so there may be newer messages.\n") + "\nEnd of transcript.\n"
               : "\nThe relay was restored here, and the numbers start again.\n\n");
     }
     return text.toString();
   }
 
   private String omissions() {
+    if (summary.status().state() == Status.State.FORKED) {
+      return "\nINCOMPLETE: the relay signed two histories, and this is at most one of them.\n";
+    }
     long last = summary.status().missing().map(Status.Missing::through).orElse(0L);
     last = Math.max(last, summary.head().index());
     return last > summary.shown()
@@ -247,7 +252,7 @@ public final class TranscriptParts implements Parts {
               + "\n"
               + Legible.text(
                       body(
-                          reading.isKeeperOf(summary)
+                          isKeepers
                               ? annotations.asRecorded(message)
                               : annotations.completed(message)))
                   .indent(4);

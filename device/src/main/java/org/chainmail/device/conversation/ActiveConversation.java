@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import org.chainmail.device.step.Backoff;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,6 +112,7 @@ public final class ActiveConversation
   private @Nullable Grants grants;
   private @Nullable EarlierParts earlierParts;
   private @Nullable Task nextPage;
+  private @Nullable Backoff looksAtEarlierParts;
   private boolean restsOnOneOwner = true; // Until it has been looked at.
   private boolean receiving;
   private boolean catchingUp;
@@ -192,6 +194,9 @@ public final class ActiveConversation
     }
     if (state.isRestored() && !awaitsDating) {
       device.features().restorer().review(this);
+      if (!owesListeners()) {
+        new PartOrder(state, all).passOn();
+      }
     }
     catchingUp =
         gap.isClosing()
@@ -200,7 +205,7 @@ public final class ActiveConversation
             || (dating != null && dating.isAsking())
             || keys.isWorthAwaiting()
             || keys.isAsking()
-            || (earlierParts != null && earlierParts.areOnTheirWay())
+            || isOpeningEarlierParts()
             || announcer.isPaused();
     if (farBehind != gap.isWide()) {
       farBehind = !farBehind;
@@ -323,10 +328,8 @@ public final class ActiveConversation
     if (previousIndex < 0 || entries.stream().anyMatch(StoredEntry::changesRoster)) {
       Continuations.siblingsOf(state).forEach(it -> all.get(it.id()).state.markChanged());
     }
-    if (entries.getLast().changesRoster()) {
+    if (entries.stream().anyMatch(StoredEntry::changesRoster)) {
       inspect();
-    } else if (entries.stream().anyMatch(StoredEntry::changesRoster)) {
-      device.sending().warrants().tellConflicts(state);
     }
   }
 
@@ -375,6 +378,37 @@ public final class ActiveConversation
   @Override
   public void onTold(Item item) {
     device.features().onTold(item);
+  }
+
+  @Override
+  public boolean awaitsEarlierPart(boolean begun) {
+    if (!new PartOrder(state, all).mustWait(begun)) {
+      looksAtEarlierParts = null;
+      return false;
+    }
+    if (looksAtEarlierParts == null) {
+      looksAtEarlierParts = new Backoff(catchUp, 100, 2000);
+    }
+    while (looksAtEarlierParts.isReady()) { // Nothing tells of a part that will never come.
+      looksAtEarlierParts.fail();
+    }
+    return true;
+  }
+
+  boolean owesListeners() {
+    return announcer.isBusy();
+  }
+
+  /** Whether the relay may yet supply more of its entries or its roster. */
+  boolean isFetching() {
+    return !gap.isSynced()
+        || gap.isClosing()
+        || (RosterCheck.isNeeded(state)
+            && (rosterCheck == null || !rosterCheck.hasRunOutOfLinks()));
+  }
+
+  boolean isOpeningEarlierParts() {
+    return earlierParts != null && earlierParts.areOnTheirWay();
   }
 
   @Override
@@ -463,6 +497,12 @@ public final class ActiveConversation
   @Override
   public void onNewKey() {
     safekeeping.renew();
+    // They read this part's view from the store.
+    for (ConversationId old : state.parts().before(state.id())) {
+      if (all.isActive(old)) {
+        all.get(old).catchUp.inNextStep();
+      }
+    }
   }
 
   @Override
@@ -523,6 +563,11 @@ public final class ActiveConversation
           summarize(result);
           return true;
         });
+  }
+
+  /** Within five seconds. The status then shows a fork or a withheld entry that a witness knows. */
+  public void askWitness(Runnable then) {
+    device.findings().heads().check(state.id(), Callback.of(_ -> then.run(), _ -> then.run()));
   }
 
   /** As of the last time that it took something in. */

@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import org.chainmail.device.chain.ConversationState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,10 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class ExportParts implements Parts {
 
   private static final int PAGE_ENTRIES = 1024;
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  
 
   private final ActiveConversations conversations;
-  private final Consumer<Callback<Summary>> catchUp;
+  private final Consumer<Callback<Boolean>> check;
   private final DeviceServices device;
   private final Signer signer;
   private final boolean discloseKeys;
@@ -52,6 +53,7 @@ public final class ExportParts implements Parts {
   private ConversationId id;
   private Optional<ConversationId> successor = Optional.empty();
   private @Nullable Receipt first;
+  /** Whether the device has all that the relay has, and nothing is amiss. */
   private @Nullable Boolean level;
   private @Nullable Chain chain;
   private @Nullable ExportWriter file;
@@ -59,22 +61,32 @@ public final class ExportParts implements Parts {
   private long next;
 
   /**
-   * @param catchUp brings this part and every later one up to date
+   * @param check holds every part against the relay and the witness, and gives whether the relay answered
    * @param discloseKeys includes what opens the messages in the file, and no others
    */
   public ExportParts(
       ConversationId id,
       ActiveConversations conversations,
-      Consumer<Callback<Summary>> catchUp,
+      Consumer<Callback<Boolean>> check,
       DeviceServices device,
       boolean discloseKeys) {
     this.id = id;
     this.conversations = conversations;
-    this.catchUp = catchUp;
+    this.check = check;
     this.device = device;
     signer = device.sending().signer();
     this.discloseKeys = discloseKeys;
-    level = discloseKeys ? null : false;
+    
+  }
+
+  /** Whether it lacks bodies by the order of a later part, for which its own chain has no excuse. */
+  public static boolean wasErasedLater(ConversationState part) {
+    long excused = part.view().access().erasedBefore();
+    return part.erasedBefore() > excused
+        && (part.view().origin().oldest() > excused
+            || part.lastOf(Kind.MESSAGE, excused, Math.min(part.erasedBefore() - 1, part.view().head().index()))
+                .filter(last -> last.entry().isErased())
+                .isPresent());
   }
 
   @Override
@@ -92,10 +104,10 @@ public final class ExportParts implements Parts {
     ActiveConversation active = conversations.get(id);
     Callback<byte[]> caller = device.shared().steps().deferred(part);
     if (level == null) {
-      isLevel(
+      check.accept(
           caller.from(
-              isLevel -> {
-                level = isLevel;
+              answered -> {
+                level = answered && isInOrder(conversations.get(id).summary());
                 return new byte[0];
               }));
     } else if (chain == null) {
@@ -115,16 +127,6 @@ public final class ExportParts implements Parts {
               next,
               PAGE_ENTRIES,
               device.shared().steps().deferred(part.after(page -> write(page, through, part))));
-    }
-  }
-
-  /** Whether the device has all that the relay has, and nothing is amiss. */
-  private void isLevel(Callback<Boolean> result) {
-    Consumer<Boolean> once = device.shared().steps().within(PATIENCE, false, result::accept);
-    if (device.shared().relay().isOnline()) {
-      catchUp.accept(Callback.of(it -> once.accept(isInOrder(it)), _ -> once.accept(false)));
-    } else {
-      once.accept(false);
     }
   }
 

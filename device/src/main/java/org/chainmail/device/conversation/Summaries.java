@@ -153,7 +153,7 @@ public record Summaries(
     if (conversation.gap.isWide()) {
       waits.add(Status.Wait.BACKLOG);
     }
-    if (!view.keyring().unopened().isEmpty() && state.isMember()) {
+    if (!view.keyring().unopened().isEmpty() && state.readsAll()) {
       waits.add(Status.Wait.KEY);
     }
     if (view.standing().provisional() && state.isMember()) {

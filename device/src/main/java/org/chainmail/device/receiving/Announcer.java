@@ -1,5 +1,6 @@
 package org.chainmail.device.receiving;
 
+import org.chainmail.device.step.HeldNews;
 import java.util.List;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shows verified entries to readers and tells listeners of them, in order, holding back those whose
  * key is on its way. After a join, readers get the newest entries at once, while listeners wait for
- * the {@link JoinBacklog} that come before them.
+ * the {@link JoinBacklog} that come before them. After a restore they wait for the earlier parts.
  */
 public final class Announcer {
   private static final int ENTRIES_PER_STEP = 4096;
@@ -27,6 +28,9 @@ public final class Announcer {
     Arrival now();
 
     JoinBacklog newBacklog(long checkpoint);
+
+    /** {@code begun} says whether listeners have heard of this part already. */
+    boolean awaitsEarlierPart(boolean begun);
 
     /** As listeners are told of it. */
     void onMessage(Message message);
@@ -86,7 +90,7 @@ public final class Announcer {
 
   /** Whether listeners are still owed something that it could tell them. */
   public boolean isBusy() {
-    return paused || skipped != null;
+    return paused || skipped != null || state.listeners().held.covers(state.id());
   }
 
   public void resume() {
@@ -125,9 +129,16 @@ public final class Announcer {
   private void announceNew() {
     long told = state.listeners().toldThrough(state.id(), state.view().shown());
     long checkpoint = state.view().origin().joined().size() - 1;
-    if (told < checkpoint) {
+    HeldNews held = state.listeners().held;
+    boolean wasHeld = held.covers(state.id());
+    long untold = wasHeld ? held.firstUntold(state.id()) : told + 1;
+    boolean waits = untold <= state.view().head().index() && events.awaitsEarlierPart(untold > 0);
+    if (waits && !wasHeld) {
+      held.holdFrom(state.id(), untold);
+    }
+    if (untold <= checkpoint && skipped == null) {
       skipped = events.newBacklog(checkpoint);
-      told = checkpoint;
+      told = Math.max(told, checkpoint);
       if (state.view().shown() < checkpoint) {
         ArrivalTimes arrivals = new ArrivalTimes(state);
         arrivals.add(0, checkpoint, events.now());
@@ -135,7 +146,8 @@ public final class Announcer {
       }
     }
     long shown = state.view().shown();
-    long through = pass(told + 1, state.view().head().index(), shown, skipped == null);
+    boolean isTelling = skipped == null && !waits && !wasHeld;
+    long through = pass(told + 1, state.view().head().index(), shown, isTelling);
     justVerified = List.of();
     state.listeners().setToldThrough(state.id(), through);
     if (through > shown) {
@@ -143,7 +155,16 @@ public final class Announcer {
     } else if (through > told) {
       state.markChanged();
     }
-    if (skipped != null && skipped.areAtHand()) {
+    if (wasHeld && !waits) {
+      long reached = skipped == null ? pass(untold, through, through, true) : through;
+      if (reached < through) {
+        held.holdFrom(state.id(), reached + 1);
+      } else {
+        held.release(state.id());
+        state.markChanged();
+      }
+    }
+    if (skipped != null && !waits && skipped.areAtHand()) {
       skipped.onToldThrough(pass(skipped.next(), through, -1, true));
       skipped = skipped.next() > through ? null : skipped;
     }
@@ -190,11 +211,11 @@ public final class Announcer {
     }
   }
 
-  /** A device with no key at all has nothing to show, so it waits for as long as that takes. */
+  /** A device with no key to the ward has nothing to show, so it waits as long as that takes. */
   private boolean awaitsKey(Entry entry, Keyring keyring) {
     return LockedMessages.isLocked(entry, keyring)
         && (keys.isWorthAwaiting(entry.header().epoch())
-            || (keyring.keys().isEmpty() && state.isMember()));
+            || (keyring.keys().isEmpty() && state.isMember() && !state.parts().hasKeyAfter(state.id())));
   }
 
   private List<StoredEntry> entries(long from, long through) {

@@ -17,6 +17,7 @@ import org.chainmail.protocol.ConversationId;
 
 /** A process's listeners, and how much of each conversation they have been told. */
 public final class Listeners {
+  public final HeldNews held;
   private final Steps steps;
   private final DeviceStore store;
   private final List<DeviceListener> listeners = new CopyOnWriteArrayList<>();
@@ -30,6 +31,7 @@ public final class Listeners {
   public Listeners(Steps steps, DeviceStore store) {
     this.steps = steps;
     this.store = store;
+    held = new HeldNews(store);
   }
 
   public void load(long nowMillis) {

@@ -17,11 +17,18 @@ final class CorrectedMessages {
   private final List<Replaced> replaced = new ArrayList<>();
   private final List<Extent.Mark> marks = new ArrayList<>();
 
+  private boolean lacksLaterEntries;
+
+  /** Any of them may be a correction. */
+  void setLacksLaterEntries(boolean lacks) {
+    lacksLaterEntries = lacks;
+  }
+
   /** For each message of the range. The annotations must be complete for it. */
   void add(Message message, Annotations annotations) {
     withinRange.add(message);
     annotations.successorOf(message).ifPresent(by -> replaced.add(new Replaced(message, by)));
-    if (annotations.mayBeCorrected(message)) {
+    if (lacksLaterEntries || annotations.mayBeCorrected(message)) {
       marks.add(new Extent.Mark(message.index(), Extent.Mark.Kind.MAY_BE_CORRECTED));
     }
     annotations

@@ -1,5 +1,7 @@
 package org.chainmail.device.wards;
 
+import org.chainmail.device.step.Countdown;
+import org.chainmail.client.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -131,7 +133,14 @@ public final class Extraction implements Parts {
   }
 
   private void start() {
-    catchUp.accept(result.after(summary -> later(() -> findRange(0, summary.shown()))));
+    catchUp.accept(result.after(_ -> later(this::askWitness)));
+  }
+
+  private void askWitness() {
+    Countdown.forEach(
+        active().state.parts().line(id),
+        (part, done) -> conversations.get(part).askWitness(done),
+        () -> later(() -> findRange(0, active().summary().shown())));
   }
 
   private void findRange(long from, long through) {
@@ -207,8 +216,18 @@ public final class Extraction implements Parts {
       later(this::annotate);
     } else {
       Annotations annotations = reading.annotationsSince(first, summary);
+      corrected.setLacksLaterEntries(lacksEntriesFrom(summary));
       later(() -> findCorrected(first, annotations));
     }
+  }
+
+  /** Whether a receipt shows entries, here or in a later part, that the device has not read. */
+  private boolean lacksEntriesFrom(Summary part) {
+    return part.status().missing().isPresent()
+        || part.status().state() == Status.State.FORKED
+        || part.successor()
+            .filter(next -> lacksEntriesFrom(conversations.get(next).summary()))
+            .isPresent();
   }
 
   private void findCorrected(long from, Annotations annotations) {

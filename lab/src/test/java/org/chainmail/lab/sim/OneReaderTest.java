@@ -1,0 +1,136 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Listeners and follows give a ward in one order, however restores have divided it. */
+class OneReaderTest {
+  private final List<String> heard = new ArrayList<>();
+  private final List<String> followed = new ArrayList<>();
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("readers", 16));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whoeverWasAwayIsGivenWhatWasSaidInOrder(long seed) {
+    RestorableWard it = new RestorableWard(seed);
+    Random dice = new Random(it.world.dice().nextLong());
+    boolean isNew = seed % 2 == 0;
+    SimulatedDevice reader = isNew ? it.enrol(seed % 4 == 0 ? "nurse" : "locum") : it.nurse;
+    SimulatedWard.switchOff(reader);
+    List<String> said = new ArrayList<>();
+    for (int restores = 1 + dice.nextInt(3); restores >= 0; restores--) {
+      if (dice.nextBoolean()) {
+        it.change(it.sister, new Control.Members(List.of(it.doctor.user()), List.of()));
+        it.change(it.sister, seating(it.doctor));
+      }
+      for (int left = dice.nextInt(3); left >= 0; left--) {
+        said.add("order " + said.size());
+        it.post(it.sister, Content.of(said.getLast()));
+      }
+      if (restores > 0) {
+        it.restoreNewestPart();
+      }
+    }
+    if (!reader.user().equals(it.nurse.user())) {
+      it.change(it.sister, seating(reader));
+    }
+
+    startReading(reader, it.ward);
+    it.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(heard).isEqualTo(said);
+    assertThat(followed).isEqualTo(said);
+  }
+
+  @Test
+  void whatWasHeldBackIsStillToldAfterARestart() {
+    RestorableWard it = new RestorableWard(1);
+    SimulatedWard.switchOff(it.nurse);
+    it.post(it.sister, Content.of("give dose"));
+    it.restoreNewestPart();
+    it.post(it.sister, Content.of("stop dose"));
+    it.nurse.setLie(
+        ServerRole.RELAY,
+        frame ->
+            Lie.parse(frame).getDelivery().getConversation().equals(Protos.bytes(it.ward))
+                ? List.of()
+                : List.of(frame));
+    startReading(it.nurse, it.ward);
+    it.settle();
+    assertThat(heard).isEmpty();
+
+    SimulatedWard.switchOff(it.nurse);
+    it.nurse.setLie(ServerRole.RELAY, List::of);
+    startReading(it.nurse, it.ward);
+    it.settle();
+
+    assertThat(heard).containsExactly("give dose", "stop dose");
+  }
+
+  @Test
+  void whatTheRelayHasLostIsNamedBeforeTheWardGoesOn() {
+    DisasterWard it = new DisasterWard();
+    SimulatedWard.switchOff(it.nurse);
+    List<Long> backup = it.relay.backUp();
+    it.post(it.sister, Content.of("give dose"));
+    it.restoreNewestPart();
+    it.post(it.sister, Content.of("stop dose"));
+    SimulatedWard.switchOff(it.sister, it.doctor);
+    it.relay.nodes().forEach(node -> node.machine().kill());
+    it.relay.restore(it.ward.shard(), backup.get(it.ward.shard()));
+    it.relay.nodes().forEach(node -> node.start());
+    it.settle();
+
+    startReading(it.nurse, it.ward);
+    it.settle();
+
+    assertThat(heard).containsExactly("gap 1 to 1", "stop dose");
+  }
+
+  private static Control seating(SimulatedDevice device) {
+    return new Control.Members(List.of(), List.of(new Control.Seat(device.user(), false)));
+  }
+
+  private void startReading(SimulatedDevice reader, ConversationId ward) {
+    DeviceListener listener =
+        new DeviceListener() {
+          @Override
+          public void onMessage(Message message) {
+            heard.add(RestorableWard.words(message));
+          }
+
+          @Override
+          public void onGap(ConversationId part, long from, long through) {
+            heard.add("gap " + from + " to " + through);
+          }
+        };
+    reader.start();
+    reader.run(
+        core -> {
+          var _ = core.listen(listener);
+          core.conversation(ward)
+              .history()
+              .follow(0, it -> followed.add(RestorableWard.words(it)), _ -> {}, () -> true);
+        });
+  }
+}

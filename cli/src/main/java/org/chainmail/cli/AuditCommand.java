@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.Charter;
 import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;

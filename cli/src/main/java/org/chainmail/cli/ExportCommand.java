@@ -1,10 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.evidence.SignedHead;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Charter;
-import java.util.Optional;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
@@ -16,6 +11,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -23,7 +20,10 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Exports;
 import org.chainmail.client.content.Transcript;
+import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.protocol.evidence.SignedHead;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,7 +78,8 @@ final class ExportCommand extends DeviceAction {
       return Exit.DONE;
     }
     List<Summary> written = before.stream().dropWhile(part -> !part.id().equals(first)).toList();
-    Optional<Charter.Restored> leftOut = conversation.part(first).summary().get().charter().restored();
+    Optional<Charter.Restored> leftOut =
+        conversation.part(first).summary().get().charter().restored();
     leftOut.ifPresent(
         old -> tell("It leaves out the part from before a restore, " + old.predecessor() + "."));
     boolean isWhole =
@@ -119,7 +120,8 @@ final class ExportCommand extends DeviceAction {
   }
 
   /** Gives the first part of an export. */
- private Optional<ConversationId> write(Device device, Summary summary, boolean wantsAll, OutputStream out) throws IOException {
+  private Optional<ConversationId> write(
+      Device device, Summary summary, boolean wantsAll, OutputStream out) throws IOException {
     if (form.evidence) {
       out.write(evidenceIn(summary.status()).encode());
     } else if (form.transcript) {

@@ -108,7 +108,8 @@ final class PipeFollow {
 
   private void follow(Conversation conversation, long from) {
     Piped given = shown.apply(conversation);
-    Playback playback = new Playback(action, device, conversation, given.reading(), /* following= */ true);
+    Playback playback =
+        new Playback(action, device, conversation, given.reading(), /* following= */ true);
     playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {
       conversation.catchUp().get();

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.client.Device;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -44,7 +44,7 @@ final class Playback implements DeviceListener {
 
   private final DeviceAction action;
   private final Device device;
- private final Conversation conversation;
+  private final Conversation conversation;
   private final Reading reading;
   private final boolean following;
   private final Semaphore changes = new Semaphore(0);
@@ -60,8 +60,13 @@ final class Playback implements DeviceListener {
   /** Printed, and not yet given in a mark, since a read failed half way. */
   private long unmarked;
 
-  Playback(DeviceAction action, Device device, Conversation conversation, Reading reading, boolean following) {
- this.device = device;
+  Playback(
+      DeviceAction action,
+      Device device,
+      Conversation conversation,
+      Reading reading,
+      boolean following) {
+    this.device = device;
     this.following = following;
     this.action = action;
     this.warn = action::tell;

@@ -108,7 +108,7 @@ final class ReadCommand extends DeviceAction {
       throw new CommandFailure(noAnswer() + " This device has nothing of that conversation yet.");
     }
     boolean hasKeys = awaitKeys(conversation, playback);
-    
+
     if (!json && Successors.partsOf(device, conversation).size() > 1) {
       out().println("--- Part " + conversation.id() + ": give this id with a number below ---");
       Objects.requireNonNull(laterNumbers).onShown(conversation.id());

@@ -46,8 +46,8 @@ public final class Heads {
   }
 
   /**
-   * Catches up in every part of a ward, and then {@linkplain #check checks} each. Gives false if the
-   * relay did not answer, after supplying nothing for this long.
+   * Catches up in every part of a ward, and then {@linkplain #check checks} each. Gives false if
+   * the relay did not answer, after supplying nothing for this long.
    */
   public CompletableFuture<Boolean> checkWard(ConversationId anyPart, Duration patience) {
     return thread.ask(

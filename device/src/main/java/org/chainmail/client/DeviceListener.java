@@ -25,7 +25,8 @@ public interface DeviceListener {
   /**
    * These entries came after the user's admission and will not be announced. The device met the
    * conversation more than {@link #LOOK_BACK} entries after them, or the relay did not supply them.
-   * {@code Conversation.from} can still read them. Those that a restore lost are announced if they are handed back, after later ones.
+   * {@code Conversation.from} can still read them. Those that a restore lost are announced if they
+   * are handed back, after later ones.
    */
   default void onGap(ConversationId conversation, long from, long through) {}
 

@@ -1,14 +1,11 @@
 package org.chainmail.device;
 
-import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.Seam;
-import org.chainmail.client.store.View;
 import java.time.Duration;
-import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
@@ -20,6 +17,9 @@ import org.chainmail.client.Unsent;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.JoinedParts;
 import org.chainmail.device.content.MessageSource;
@@ -165,7 +165,8 @@ public final class ConversationHistory implements MessageSource {
     return held.stream().map(it -> of(it).transcriptAmong(held, fresh, time)).toList();
   }
 
-  private TranscriptParts transcriptAmong(List<ConversationId> all, boolean fresh, LongFunction<String> time) {
+  private TranscriptParts transcriptAmong(
+      List<ConversationId> all, boolean fresh, LongFunction<String> time) {
     return new TranscriptParts(
         parts.steps,
         summary(),
@@ -173,7 +174,8 @@ public final class ConversationHistory implements MessageSource {
         part -> parts.conversations.get(part).timeline(),
         new ConversationReading(parts.user(), this),
         parts.loadedColleagues(),
-        fresh, time);
+        fresh,
+        time);
   }
 
   /** From the ward's first part, or the first after one that an export can no longer show. */

@@ -108,8 +108,7 @@ final class WardCheck {
   private void askWitness(boolean relayAnswered) {
     Countdown.forEach(
         all(),
-        (part, done) ->
-            parts.conversations.get(part).askWitness(done),
+        (part, done) -> parts.conversations.get(part).askWitness(done),
         () -> result.accept(relayAnswered));
   }
 }

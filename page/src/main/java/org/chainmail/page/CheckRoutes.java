@@ -83,7 +83,8 @@ record CheckRoutes(Session session, Updates updates, People people) {
   }
 
   private void record(ConversationCore conversation, Call call) {
-    stream(conversation.history().exportWard(Boolean.parseBoolean(call.request().text("keys"))), call);
+    stream(
+        conversation.history().exportWard(Boolean.parseBoolean(call.request().text("keys"))), call);
   }
 
   static void stream(Parts file, Call call) {

@@ -1,12 +1,12 @@
 package org.chainmail.device.content;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.store.StoredEntry;

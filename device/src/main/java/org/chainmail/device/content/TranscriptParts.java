@@ -54,7 +54,10 @@ public final class TranscriptParts implements Parts {
   private Stage stage = Stage.FETCH;
   private long next;
 
-  /** {@code transcribed} has every part in the same file, {@code fresh} says that the relay has just answered, and {@code time} words a Unix time. */
+  /**
+   * {@code transcribed} has every part in the same file, {@code fresh} says that the relay has just
+   * answered, and {@code time} words a Unix time.
+   */
   public TranscriptParts(
       Steps steps,
       Summary summary,
@@ -149,7 +152,8 @@ public final class TranscriptParts implements Parts {
       summary.restoreCaution().ifPresent(it -> text.append("\n" + it + "\n"));
       text.append(
           summary.id().equals(transcribed.getLast())
-              ? (fresh ? "" : "\nThe relay did not answer, so there may be newer messages.\n") + "\nEnd of transcript.\n"
+              ? (fresh ? "" : "\nThe relay did not answer, so there may be newer messages.\n")
+                  + "\nEnd of transcript.\n"
               : "\nThe relay was restored here, and the numbers start again.\n\n");
     }
     return text.toString();

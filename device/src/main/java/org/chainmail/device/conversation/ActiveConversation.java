@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import org.chainmail.device.step.Backoff;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +31,7 @@ import org.chainmail.device.receiving.JoinBacklog;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RosterUpkeep;
 import org.chainmail.device.sending.SendingServices;
+import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.device.syncing.ErasureScout;
 import org.chainmail.device.syncing.Fetcher;

@@ -1,10 +1,8 @@
 package org.chainmail.device.conversation;
 
-import org.chainmail.device.chain.ConversationState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +17,7 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.Chain;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.protocol.Control;
@@ -41,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExportParts implements Parts {
 
   private static final int PAGE_ENTRIES = 1024;
-  
 
   private final ActiveConversations conversations;
   private final Consumer<Callback<Boolean>> check;
@@ -53,15 +51,18 @@ public final class ExportParts implements Parts {
   private ConversationId id;
   private Optional<ConversationId> successor = Optional.empty();
   private @Nullable Receipt first;
+
   /** Whether the device has all that the relay has, and nothing is amiss. */
   private @Nullable Boolean level;
+
   private @Nullable Chain chain;
   private @Nullable ExportWriter file;
   private Map<Hash, EpochKey> keys = Map.of();
   private long next;
 
   /**
-   * @param check holds every part against the relay and the witness, and gives whether the relay answered
+   * @param check holds every part against the relay and the witness, and gives whether the relay
+   *     answered
    * @param discloseKeys includes what opens the messages in the file, and no others
    */
   public ExportParts(
@@ -76,15 +77,19 @@ public final class ExportParts implements Parts {
     this.device = device;
     signer = device.sending().signer();
     this.discloseKeys = discloseKeys;
-    
   }
 
-  /** Whether it lacks bodies by the order of a later part, for which its own chain has no excuse. */
+  /**
+   * Whether it lacks bodies by the order of a later part, for which its own chain has no excuse.
+   */
   public static boolean wasErasedLater(ConversationState part) {
     long excused = part.view().access().erasedBefore();
     return part.erasedBefore() > excused
         && (part.view().origin().oldest() > excused
-            || part.lastOf(Kind.MESSAGE, excused, Math.min(part.erasedBefore() - 1, part.view().head().index()))
+            || part.lastOf(
+                    Kind.MESSAGE,
+                    excused,
+                    Math.min(part.erasedBefore() - 1, part.view().head().index()))
                 .filter(last -> last.entry().isErased())
                 .isPresent());
   }

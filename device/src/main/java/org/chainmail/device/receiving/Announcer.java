@@ -1,6 +1,5 @@
 package org.chainmail.device.receiving;
 
-import org.chainmail.device.step.HeldNews;
 import java.util.List;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
@@ -10,6 +9,7 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.step.HeldNews;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +143,7 @@ public final class Announcer {
         ArrivalTimes arrivals = new ArrivalTimes(state);
         arrivals.add(0, checkpoint, events.now());
         arrivals.save();
+        ErasureNotices.onJoined(checkpoint, state);
       }
     }
     long shown = state.view().shown();
@@ -215,7 +216,9 @@ public final class Announcer {
   private boolean awaitsKey(Entry entry, Keyring keyring) {
     return LockedMessages.isLocked(entry, keyring)
         && (keys.isWorthAwaiting(entry.header().epoch())
-            || (keyring.keys().isEmpty() && state.isMember() && !state.parts().hasKeyAfter(state.id())));
+            || (keyring.keys().isEmpty()
+                && state.isMember()
+                && !state.parts().hasKeyAfter(state.id())));
   }
 
   private List<StoredEntry> entries(long from, long through) {

@@ -22,11 +22,22 @@ final class ErasureNotices {
   private ErasureNotices() {}
 
   static void onOrder(StoredEntry order, ConversationState state) {
+    tell(order.entry().sender().subject().name(), order.index(), state);
+  }
+
+  /** A checkpoint shows that there was an order, but not whose or where. */
+  static void onJoined(long checkpoint, ConversationState state) {
+    if (state.view().access().erasedBefore() > 0) {
+      tell("An admin", checkpoint, state);
+    }
+  }
+
+  private static void tell(String author, long latestIndex, ConversationState state) {
     View view = state.view();
     Access.Member seat = view.access().members().get(state.user());
     if (seat == null
         || !view.access().charter().isKeeper(state.user())
-        || order.index() < seat.admittedAt()) {
+        || latestIndex < seat.admittedAt()) {
       return;
     }
     String shortId = state.id().toString().substring(0, 12);
@@ -40,7 +51,7 @@ final class ErasureNotices {
             : "“%s” (%s)".formatted(Legible.line(view.title()), shortId);
     String text =
         hasRoom
-            ? TEXT.formatted(order.entry().sender().subject(), where)
+            ? TEXT.formatted(author, where)
             : TEXT.formatted("Admins", "further conversations, each of which shows its order");
     if (given.stream().noneMatch(notice -> notice.id().equals(id))) {
       Notices.add(

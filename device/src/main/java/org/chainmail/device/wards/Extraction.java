@@ -1,7 +1,5 @@
 package org.chainmail.device.wards;
 
-import org.chainmail.device.step.Countdown;
-import org.chainmail.client.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -18,6 +16,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
@@ -34,6 +33,7 @@ import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;

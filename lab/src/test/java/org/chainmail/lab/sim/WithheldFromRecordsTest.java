@@ -48,7 +48,8 @@ class WithheldFromRecordsTest extends DisasterWard {
     byte[] file = whole(nurse, it -> it.conversation(ward).extract(0, Long.MAX_VALUE));
 
     Audit.Finding found =
-        new Audit(site.authority().trust(), _ -> false).check(new ByteArrayInputStream(file), (_, _, _) -> {});
+        new Audit(site.authority().trust(), _ -> false)
+            .check(new ByteArrayInputStream(file), (_, _, _) -> {});
     assertThat(((Audit.SoundExtract) found).extent().marks().orElseThrow())
         .containsExactly(new Extent.Mark(1, Extent.Mark.Kind.MAY_BE_CORRECTED));
   }

@@ -1,4 +1,5 @@
 package org.chainmail.consensus;
+import com.google.protobuf.ByteString;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -63,6 +64,12 @@ final class ListMachine implements ShardMachine {
       throw new IllegalStateException("position " + position + " was already applied");
     }
     commands.put(position, UTF_8.decode(command).toString().stripTrailing());
+  }
+
+  @Override
+  public List<ByteString> lastingChangesOf(ByteBuffer command) {
+    ByteString bytes = ByteString.copyFrom(command);
+    return bytes.startsWith(ByteString.copyFromUtf8("remove ")) ? List.of(bytes) : List.of();
   }
 
   @Override

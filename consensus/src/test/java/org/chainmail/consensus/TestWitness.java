@@ -24,6 +24,8 @@ final class TestWitness {
   volatile CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
   volatile List<String> members = List.of();
   volatile boolean far;
+ volatile CompletableFuture<Boolean> answerToChanges = CompletableFuture.completedFuture(true);
+ final Queue<String> changes = new ConcurrentLinkedQueue<>();
   final Queue<Position> lodgedByFollowers = new ConcurrentLinkedQueue<>();
   volatile int earlierShards;
   volatile String unheard = "";
@@ -47,6 +49,13 @@ final class TestWitness {
           words.forEach((key, word) -> TestWitness.this.lodge(key, node, word));
         }
         return reached ? answer.copy() : CompletableFuture.completedFuture(false);
+      }
+
+      @Override
+      public CompletableFuture<Boolean> lodgeWith(List<ByteString> lasting, ByteString founding, Map<Integer, Position> words, Panel panel) {
+        CompletableFuture<Boolean> given = answerToChanges.copy();
+        lasting.forEach(change -> changes.add(change.toStringUtf8()));
+        return lasting.isEmpty() ? lodge(founding, words, panel) : given;
       }
 
       @Override

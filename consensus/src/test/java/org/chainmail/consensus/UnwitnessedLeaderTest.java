@@ -69,6 +69,39 @@ class UnwitnessedLeaderTest {
   }
 
   @Test
+  void nothingIsShownFromARemovalOnUntilTheWitnessesHaveTheRemovalItself() {
+    ListMachine leader = cluster.leader(0).machines.get(0);
+    Queue<String> shown = new ConcurrentLinkedQueue<>();
+    witness.answerToChanges = new CompletableFuture<>();
+    try {
+      for (String command : List.of("remove nurse", "stop dose")) {
+        leader.propose(command).join();
+        leader.replica().show(0, () -> shown.add(command));
+      }
+      leader.propose("give dose").join();
+
+      assertThat(shown).isEmpty();
+    } finally {
+      witness.answerToChanges.complete(true);
+    }
+    assertThat(shown).containsExactly("remove nurse", "stop dose");
+  }
+
+  @Test
+  void theNextLeaderLodgesARemovalThatTheLastCouldNotThoughAllHaveRestarted() {
+    witness.answerToChanges = CompletableFuture.completedFuture(false);
+    cluster.leader(0).machines.get(0).propose("remove nurse").join();
+    cluster.nodes.forEach(TestNode::crash);
+    witness.changes.clear();
+    witness.answerToChanges = CompletableFuture.completedFuture(true);
+
+    cluster.nodes.forEach(TestNode::start);
+    var _ = cluster.leader(0);
+
+    assertThat(witness.changes).contains("remove nurse");
+  }
+
+  @Test
   void aLeaderAppliesWhileItAsksAndItsOutputWaitsInOrder() {
     Replica leader = cluster.leader(0).machines.get(0).replica();
     Queue<String> shown = new ConcurrentLinkedQueue<>();

@@ -1,4 +1,7 @@
 package org.chainmail.witness;
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -58,6 +61,8 @@ final class LodgementStore {
   private final Counter stored;
   private final Consumer<RuntimeException> onFailure;
   private final JointWords joint;
+ private final LodgedChanges changes;
+ private final List<LastingChange> unwrittenChanges = new ArrayList<>();
 
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
@@ -70,11 +75,11 @@ final class LodgementStore {
 
   /** {@code afterReads} runs a task on the same thread, once it has read what has arrived. */
   LodgementStore(
-      Path folder, Executor afterReads, Counter stored, Consumer<RuntimeException> onFailure)
+      Path folder, LodgedChanges changes, Executor afterReads, Counter stored, Consumer<RuntimeException> onFailure)
       throws IOException {
     PrivateFiles.createFolder(folder);
     this.folder = folder;
-    this.afterReads = afterReads;
+    this.afterReads = afterReads; this.changes = changes;
     joint = new JointWords(folder);
     this.stored = stored;
     this.onFailure = onFailure;
@@ -115,16 +120,38 @@ final class LodgementStore {
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
     return new FrameHandler() {
       @Override
-      public void onFrame(ByteBuf frame) {
+      public void onFrame(ByteBuf frame) throws Disconnect {
+        ByteString bytes = ByteString.copyFrom(frame.nioBuffer());
+        if (LastingChange.isIn(bytes)) {
+          takeAheadOfItsWord(LastingChange.decode(bytes));
+          return;
+        }
         MalformedException.requireAtMost(
             frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
-        LodgementFrame lodgement = LodgementFrame.decode(ByteString.copyFrom(frame.nioBuffer()));
+        LodgementFrame lodgement = LodgementFrame.decode(bytes);
         onDisk(() -> keep(lodgement, name, connection, link));
       }
 
       @Override
       public void onClose(Disconnect why) {}
     };
+  }
+
+  private void takeAheadOfItsWord(LastingChange change) throws Disconnect {
+    if (changes.isFull()) {
+      throw new Disconnect(Disconnect.Reason.BUSY, "it holds too many changes that no owner has taken");
+    }
+    unwrittenChanges.add(change);
+    if (unwrittenChanges.size() == 1) {
+      afterReads.execute(() -> onDisk(this::writeChanges));
+    }
+  }
+
+  private void writeChanges() throws IOException {
+    if (!unwrittenChanges.isEmpty()) {
+      changes.keep(unwrittenChanges);
+      unwrittenChanges.clear();
+    }
   }
 
   private void keep(LodgementFrame lodgement, String name, Connection from, long link)
@@ -144,7 +171,8 @@ final class LodgementStore {
 
   /** It blocks this thread, since waking another would cost a receipt more than the sync does. */
   private void writeAndAnswer() throws IOException {
-    if (mustSync || !joint.words().isEmpty()) {
+    writeChanges();
+ if (mustSync || !joint.words().isEmpty()) {
       joint.putAll(unwritten);
     } else {
       for (var each : unwritten.entrySet()) {

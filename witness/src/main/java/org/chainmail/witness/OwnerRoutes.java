@@ -1,4 +1,10 @@
 package org.chainmail.witness;
+import java.util.function.Consumer;
+import org.chainmail.wire.witness.Inquiry;
+import org.chainmail.wire.witness.Errand;
+import org.chainmail.frames.Protos;
+import com.google.protobuf.ByteString;
+import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.collect.Maps;
 import io.netty.channel.EventLoop;
@@ -72,6 +78,15 @@ final class OwnerRoutes {
 
   List<InquiryLink> ownersOf(ConversationId conversation) {
     return ownership.positionsFor(conversation.shard()).stream().map(byPosition::get).toList();
+  }
+
+  /** An owner answers the inquiry that follows a change only once it has committed both. */
+  void give(LastingChange change, Consumer<Boolean> onStored) {
+    ByteString conversation = Protos.bytes(change.conversation());
+    List<InquiryLink> owners = ownership.isListed() ? ownersOf(change.conversation()) : List.of();
+    Errand from = Errand.newBuilder().setUser("relay").build();
+    owners.forEach(owner -> owner.send(from.toBuilder().setLodged(change.proof()).build()));
+    OpenInquiry.begin(Inquiry.newBuilder().setConversation(conversation).build(), from.toBuilder(), owners, loop, answer -> onStored.accept(answer.getDossiersCount() > 0));
   }
 
   /** Whether a new session's first bulletin should wait for its listing. */

@@ -1,4 +1,6 @@
 package org.chainmail.witness;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Entry;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -170,7 +172,8 @@ final class PartitionOwner {
             case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
             case MARK ->
                 standing.onMark(source, errand.getMark(), directory.decrees().restoreNotices());
-            case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
+            case LODGED -> { var _ = onLodged(errand.getLodged()); }
+ case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
           }
         });
   }
@@ -214,7 +217,8 @@ final class PartitionOwner {
           take(from.user(), errand, (held, shown) -> tell(from, held, shown))
               .ifPresent(id -> feeds.pass(id, errand));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
-      case COPY, MARK, KIND_NOT_SET -> {}
+      case LODGED -> onLodged(errand.getLodged()).ifPresent(id -> feeds.pass(id, errand));
+ case COPY, MARK, KIND_NOT_SET -> {}
     }
   }
 
@@ -349,6 +353,23 @@ final class PartitionOwner {
       onOutOfDate.accept(held, receipt.head().index());
     }
     return news || kept ? Optional.of(held.conversation()) : Optional.empty();
+  }
+
+  /** No head or seat follows from it, so that the relay cannot crowd out what members post. */
+  private Optional<ConversationId> onLodged(RosterProof proof) {
+    Receipt receipt = Receipt.decode(proof.getReceipt().toByteArray());
+    ConversationId id = receipt.conversation();
+    if (!isCredible(receipt, id)) {
+      throw new MalformedException("a lodged change has no receipt of a relay node");
+    }
+    boolean news;
+    if (Entry.decode(id, proof.getEntry().getEntry().toByteArray()).header().kind() == Kind.HOLD) {
+      news = keepRuling(id, proof);
+    } else {
+      Report report = Report.newBuilder().addRoster(proof.getEntry()).build();
+      news = holdings.addRemovals(holdings.load(id), checkedRoster(report, receipt));
+    }
+    return news ? Optional.of(id) : Optional.empty();
   }
 
   /** An owner that has yet to catch up would make it too small. */

@@ -1,4 +1,5 @@
 package org.chainmail.witness;
+import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
@@ -138,6 +139,13 @@ public final class WitnessService implements Gate, AutoCloseable {
                 rounds.reachesAll()
                     ? Optional.empty()
                     : Optional.of("it reaches no owner of some conversations"));
+  }
+
+  /** Gives whether one of them has stored it. Any thread may call it. */
+  CompletableFuture<Boolean> giveToOwners(LastingChange change) {
+    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    threads.sockets.execute(() -> rounds.routes().give(change, stored::complete));
+    return stored;
   }
 
   /** See {@link DeviceRounds#dismiss}. */

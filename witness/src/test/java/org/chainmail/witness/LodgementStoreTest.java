@@ -122,8 +122,7 @@ class LodgementStoreTest {
 
   private LodgementStore open() throws IOException {
     return new LodgementStore(
-        folder.resolve("positions"),
-        afterReads,
+        folder.resolve("positions"), new LodgedChanges(folder.resolve("changes")), afterReads,
         new SimpleMeterRegistry().counter("stored"),
         failure -> {
           throw failure;

@@ -1,4 +1,6 @@
 package org.chainmail.consensus.machine;
+import java.util.List;
+import com.google.protobuf.ByteString;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +22,12 @@ public interface ShardMachine extends AutoCloseable {
 
   /** Applies a committed command. Positions rise past {@link #appliedPosition}, with gaps. */
   void apply(long position, ByteBuffer command) throws IOException;
+
+  /**
+   * What an applied command did that no restore may undo, for the witnesses to store before anyone
+   * is shown it.
+   */
+  default List<ByteString> lastingChangesOf(ByteBuffer command) throws IOException { return List.of(); }
 
   /**
    * Makes the state durable, and creates a folder of files that will never change. Runs while

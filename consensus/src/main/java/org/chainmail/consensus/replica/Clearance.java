@@ -48,7 +48,7 @@ final class Clearance {
     return isBeyondDoubt(lastCommitted)
         ? context
             .witnesses()
-            .lodge(committed)
+            .lodge(committed, List.of())
             .thenApply(kept -> kept && noteUnlessInDoubt(committed))
         : CompletableFuture.completedFuture(false);
   }

@@ -1,4 +1,6 @@
 package org.chainmail.consensus.replica;
+import org.chainmail.consensus.storage.LogRecord;
+import com.google.protobuf.ByteString;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
@@ -43,6 +45,9 @@ final class MachineDriver extends StateMachineAdapter {
       new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
   private static final Status UNWITNESSED = new Status(RaftError.EPERM, "no witness has it");
   private static final int MOST_LODGED_TOGETHER = 256;
+  /** Far more than a leader commits while it waits for the witnesses. */
+  private static final int MOST_UNSHOWN_ENTRIES = 4096;
+
   private static final Logger log = LoggerFactory.getLogger(MachineDriver.class);
 
   private record Committed(long position, ByteBuffer command, @Nullable Closure done) {}
@@ -72,7 +77,10 @@ final class MachineDriver extends StateMachineAdapter {
   private volatile CompletableFuture<Boolean> lastClearing =
       CompletableFuture.completedFuture(false);
 
-  /** How often the machine has been told that it leads. */
+  private CompletableFuture<Boolean> changesLodged = CompletableFuture.completedFuture(true);
+ private volatile long shownThrough;
+
+ /** How often the machine has been told that it leads. */
   private long spells;
 
   MachineDriver(
@@ -107,6 +115,9 @@ final class MachineDriver extends StateMachineAdapter {
     return lastClearing;
   }
 
+  /** Some leader has shown so much, and so has lodged its lasting changes. */
+  void onShownThrough(long index) { shownThrough = index; }
+
   /** The last entry that the machine may have acted on. */
   long lastOffered() {
     return lastOffered;
@@ -124,12 +135,12 @@ final class MachineDriver extends StateMachineAdapter {
       lastOffered = batch.getLast().position;
       lastOfferedCommand = batch.getLast().command.duplicate();
       batch.forEach(this::adoptIfPanel);
-      if (leaderTerm != 0) {
-        holdOutputUntilCleared();
-      }
+      if (leaderTerm != 0) { holdOutput(); }
+ boolean holdsOutput = leaderTerm != 0;
+ List<ByteString> changes = new ArrayList<>(0);
       for (int i = 0; i < batch.size(); i++) {
         Committed entry = batch.get(i);
-        if (context.stopped() || !context.attempt(() -> apply(entry.position, entry.command))) {
+        if (context.stopped() || !context.attempt(() -> apply(entry.position, entry.command)) || (holdsOutput && !context.attempt(() -> addLastingChanges(entry.command, changes)))) {
           // JRaft counts the entry that it is at.
           entries.setErrorAndRollback(batch.size() - i + (entries.hasNext() ? 1 : 0), STOPPED);
           return;
@@ -138,13 +149,10 @@ final class MachineDriver extends StateMachineAdapter {
           lead(mutedTerm);
         }
         if (entry.done != null) {
-          entry.done.run(isMuted() ? UNWITNESSED.copy() : Status.OK());
-        }
-      }
-    }
-  }
+          entry.done.run(isMuted() ? UNWITNESSED.copy() : Status.OK()); } }
+ if (holdsOutput) { releaseOutputOnceLodged(changes); } } }
 
-  private static List<Committed> take(Iterator entries, int most) {
+ private static List<Committed> take(Iterator entries, int most) {
     List<Committed> batch = new ArrayList<>();
     for (; entries.hasNext() && batch.size() < most; entries.next()) {
       batch.add(new Committed(entries.getIndex(), entries.getData().slice(), entries.done()));
@@ -164,18 +172,23 @@ final class MachineDriver extends StateMachineAdapter {
     }
   }
 
-  private void holdOutputUntilCleared() {
+  private void holdOutput() {
+    gate.onOffered(lastOffered);
+    lastClearing = clearance.clear(word(leaderTerm));
+    if (!lastClearing.getNow(true)) {
+      mute(leaderTerm);
+    }
+  }
+
+  /** Later output may show an earlier change, so it waits for that too. */
+  private void releaseOutputOnceLodged(List<ByteString> changes) {
     long index = lastOffered;
     long spell = spells;
-    gate.onOffered(index);
-    CompletableFuture<Boolean> cleared = clear(leaderTerm);
-    lastClearing = cleared;
-    if (!cleared.getNow(true)) {
-      mute(leaderTerm);
-      return;
+    if (!changes.isEmpty()) {
+      Position word = word(leaderTerm);
+      changesLodged = lastClearing.thenCompose(cleared -> lodge(changes, word, cleared)).thenCombine(changesLodged, Boolean::logicalAnd);
     }
-    var _ =
-        cleared.whenComplete(
+    var _ = lastClearing.thenCombine(changesLodged, Boolean::logicalAnd).whenComplete(
             (yes, failure) -> {
               if (failure == null && yes) {
                 context.attempt(() -> Links.writeAfter(() -> gate.onCleared(index)));
@@ -191,22 +204,47 @@ final class MachineDriver extends StateMachineAdapter {
     }
   }
 
-  /** Before any receipt leaves, so that no copy of the disks lacks one unnoticed. */
-  private CompletableFuture<Boolean> clear(long term) {
+  /** Each holds a receipt, so none may leave until its commit has been cleared. */
+  private CompletableFuture<Boolean> lodge(List<ByteString> changes, Position word, boolean cleared) {
+    return cleared && !changes.isEmpty() ? context.witnesses().lodge(word, changes) : CompletableFuture.completedFuture(cleared);
+  }
+
+  private void addLastingChanges(ByteBuffer command, List<ByteString> changes) throws IOException {
+    if (isForTheMachine(command)) {
+      changes.addAll(machine.lastingChangesOf(command.duplicate()));
+    }
+  }
+
+  /** The last leader may have died before it lodged them. */
+  private void addUnshownChanges(List<ByteString> changes) throws IOException {
+    long last = Math.max(lastOffered, context.applied());
+    for (long index = Math.max(shownThrough, last - MOST_UNSHOWN_ENTRIES) + 1; index <= last; index++) {
+      LogRecord entry = context.store().log().read(index);
+      if (entry != null && !entry.isVoters()) {
+        addLastingChanges(entry.payload(), changes);
+      }
+    }
+  }
+
+  /** An empty command is a read barrier. */
+  private static boolean isForTheMachine(ByteBuffer command) {
+    return command.hasRemaining() && !PanelEntry.is(command);
+  }
+
+  /** Lodged before any receipt leaves, so that no copy of the disks lacks one unnoticed. */
+  private Position word(long term) {
     long index = Math.max(lastOffered, context.applied());
     Position.Builder word = Positions.of(term, index).toBuilder();
     if (index == lastOffered && index > 0) {
       word.setChecksum(Clearance.checksum(lastOfferedCommand));
     }
-    return clearance.clear(word.build());
+    return word.build();
   }
 
   private void apply(long position, ByteBuffer command) throws IOException {
-    if (!command.hasRemaining() || PanelEntry.is(command)) {
-      return; // An empty one is a read barrier.
-    }
+    if (!isForTheMachine(command)) { return; }
     if (position > skipThrough) {
-      machine.apply(position, command);
+      machine.apply(position, command.duplicate());
     }
     lastCommand = position;
   }
@@ -268,7 +306,10 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private synchronized void lead(long term) {
-    if (!clear(term).join()) {
+    Position word = word(term);
+    List<ByteString> changes = new ArrayList<>();
+    boolean cleared = clearance.clear(word).join() && context.attempt(() -> addUnshownChanges(changes));
+    if (!lodge(changes, word, cleared).join()) {
       mute(term);
       return;
     }

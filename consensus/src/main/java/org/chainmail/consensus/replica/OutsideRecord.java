@@ -41,6 +41,11 @@ public interface OutsideRecord {
    */
   CompletableFuture<Boolean> lodge(ByteString cluster, Map<Integer, Position> words, Panel panel);
 
+  /** As {@link #lodge}, with changes that each witness must store before it answers. */
+  default CompletableFuture<Boolean> lodgeWith(List<ByteString> changes, ByteString cluster, Map<Integer, Position> words, Panel panel) {
+    return lodge(cluster, words, panel);
+  }
+
   /** Whether the last witness that a receipt needs is much further away than the first. */
   default boolean isFarFrom(Panel panel) {
     return false;

@@ -42,14 +42,14 @@ final class ShardWitnesses {
     return outside.choosePanel(shard, panel().getMembersList());
   }
 
-  CompletableFuture<Boolean> lodge(Position committed) {
+  CompletableFuture<Boolean> lodge(Position committed, List<ByteString> changes) {
     Panel panel = panel();
     int key = (context.isClosed() ? CLOSED : OPEN) | shard;
     Map<Integer, Position> words =
         panel.getFormerCount() == 0
             ? Map.of(key, committed)
             : Map.of(key, committed, PANEL_CHANGE | shard, Positions.of(0, panel.getIndex()));
-    return outside.lodge(cluster(), words, panel);
+    return outside.lodgeWith(changes, cluster(), words, panel);
   }
 
   boolean areFar() {

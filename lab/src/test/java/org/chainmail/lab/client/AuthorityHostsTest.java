@@ -1,4 +1,5 @@
 package org.chainmail.lab.client;
+import org.chainmail.lab.chaos.faults.HungDisk;
 
 import static org.awaitility.Awaitility.await;
 
@@ -30,6 +31,7 @@ class AuthorityHostsTest {
   private enum Fault {
     KILL,
     PAUSE,
+ HANG_THE_DISK,
     STOP,
     LOSE_THE_DISK
   }
@@ -38,9 +40,10 @@ class AuthorityHostsTest {
   @TempDir private Path root;
   private LocalCluster cluster;
   private Personnel personnel;
+ private Optional<HungDisk> hung = Optional.empty();
 
   @AfterEach
-  void stop() {
+  void stop() { hung.ifPresent(HungDisk::close);
     cluster.kill();
     cluster.close();
     if (personnel != null) {
@@ -68,8 +71,8 @@ class AuthorityHostsTest {
       strike(fault, leader);
       awaitMoreOrders();
       if (fault == Fault.PAUSE) {
-        leader.resume();
-      }
+        leader.resume(); }
+ hung.ifPresent(HungDisk::close);
       cluster.start(cluster.authorities());
       awaitMoreOrders();
       personnel.endWork();
@@ -79,11 +82,12 @@ class AuthorityHostsTest {
     personnel.checkInvitations();
   }
 
-  private static void strike(Fault fault, Server host) throws IOException {
+  private void strike(Fault fault, Server host) throws IOException {
     switch (fault) {
       case KILL -> host.kill();
       case PAUSE -> host.pause();
-      case STOP -> host.stop();
+      case HANG_THE_DISK -> hung = HungDisk.of(host.pid().orElseThrow());
+ case STOP -> host.stop();
       case LOSE_THE_DISK -> {
         Path file = host.dataDir().resolve(Authority.KEY_FILE);
         byte[] key = Files.readAllBytes(file);

@@ -1,4 +1,5 @@
 package org.chainmail.lab.client;
+import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,11 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
-import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
@@ -90,7 +89,6 @@ class DamagedFilesTest {
   private final Map<Attachment, byte[]> scans = new LinkedHashMap<>();
   private LocalCluster cluster;
   private Conversation ward;
-  private Send lastSend;
 
   @Test
   @Timeout(1200)
@@ -191,16 +189,22 @@ class DamagedFilesTest {
       System.out.printf("No sync of %s was made to fail: %s%n", server, notInstalled);
       return;
     }
-    BooleanSupplier hasEnded = () -> !server.isUp() || !tracer.isAlive();
-    try {
-      eventually(() -> (hasEnded.getAsBoolean() || write(hasEnded)) && hasEnded.getAsBoolean());
+    // No receipt comes while the witness is down.
+ boolean isWitness = server.kind() == Server.Kind.WITNESS;
+ List<Send> sends = new ArrayList<>();
+ try { eventually(() -> (isWitness ? sendOnceSaved(sends) : write()) && (!server.isUp() || !tracer.isAlive()));
     } finally {
       tracer.destroy();
     }
     System.out.printf("Syncs of %s failed: %s%n", server, !server.isUp());
-    server.kill();
-    cluster.start(List.of(server));
-    saved(lastSend);
+    server.kill(); cluster.start(List.of(server)); sends.forEach(Hospital::saved); }
+
+  private boolean sendOnceSaved(List<Send> earlier) {
+    if (earlier.isEmpty() || earlier.getLast().settled().isDone()) {
+      said.add("dose " + said.size());
+      earlier.add(Content.of(said.getLast()).sendTo(ward, SendOptions.DEFAULT));
+    }
+    return true;
   }
 
   /** Repeats it, as an operator would while the meta group changes its leader. */
@@ -229,19 +233,11 @@ class DamagedFilesTest {
   }
 
   private boolean write() {
-    write(() -> true);
-    saved(lastSend);
-    return true;
-  }
-
-  /** No receipt comes once the witness has stopped. */
-  private boolean write(BooleanSupplier givesUp) {
     byte[] bytes = new byte[60_000];
     new Random(said.size()).nextBytes(bytes);
     Attachment scan = get(Attachment.upload(ward, "scan", "application/dicom", bytes));
     said.add("dose " + said.size());
-    lastSend = Content.of(said.getLast()).with(scan).sendTo(ward, SendOptions.DEFAULT);
-    eventually(() -> lastSend.settled().isDone() || givesUp.getAsBoolean());
+    saved(Content.of(said.getLast()).with(scan).sendTo(ward, SendOptions.DEFAULT));
     scans.put(scan, bytes);
     return true;
   }

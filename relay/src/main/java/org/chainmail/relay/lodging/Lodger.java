@@ -1,4 +1,5 @@
 package org.chainmail.relay.lodging;
+import com.google.protobuf.ByteString;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -44,12 +45,14 @@ final class Lodger {
   /**
    * Words that wait for an answer.
    *
-   * @param among the witnesses whose answer can count
+   * @param changes go ahead of the words, so that one answer covers both
+ * @param among the witnesses whose answer can count
    * @param keepers is given those that have them, or nothing if too few will
    */
   record Request(
       Map<Integer, Position> words,
-      Predicate<String> among,
+      
+      List<ByteString> changes, Predicate<String> among,
       Predicate<Set<String>> enough,
       CompletableFuture<Optional<Set<String>>> keepers) {}
 
@@ -144,7 +147,8 @@ final class Lodger {
       Lodgement word = words.lodgementWith(Lists.transform(open, each -> each.request.words));
       frame = new LodgementFrame(Care.SYNC, Protos.bytes(word.signedBy(signer))).encode();
     }
-    link.send(revision, frame);
+    List<ByteString> changes = open.stream().filter(each -> !link.wasSent(each.revision) && each.request.among.test(link.address())).flatMap(each -> each.request.changes.stream()).toList();
+ link.send(revision, changes, frame);
   }
 
   private void settle() {
@@ -181,11 +185,7 @@ final class Lodger {
       if (there == null
           || there.getTerm() != word.getValue().getTerm()
           || there.getIndex() < word.getValue().getIndex()) {
-        return false;
-      }
-    }
-    return true;
-  }
+        return false; } } return request.changes.isEmpty(); }
 
   private void watchTheOldest() {
     if (open.isEmpty() && timer != null) {

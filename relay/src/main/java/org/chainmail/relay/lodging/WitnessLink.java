@@ -103,11 +103,12 @@ final class WitnessLink implements FrameHandler {
     return shortestNanos;
   }
 
-  void send(long revision, byte[] frame) {
-    if (connection != null && connection.isWritable()) {
-      sent = revision;
+  void send(long revision, List<ByteString> changes, byte[] frame) {
+    Connection open = connection;
+ if (open != null && open.isWritable()) { sent = revision;
       unanswered.add(new Sent(revision, System.nanoTime()));
-      connection.send(frame);
+      changes.forEach(change -> open.write(change.toByteArray()));
+ open.send(frame);
     }
   }
 

@@ -61,8 +61,12 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   @Override
-  public CompletableFuture<Boolean> lodge(
-      ByteString cluster, Map<Integer, Position> positions, Panel panel) {
+  public CompletableFuture<Boolean> lodge(ByteString cluster, Map<Integer, Position> positions, Panel panel) {
+    return lodgeWith(List.of(), cluster, positions, panel);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lodgeWith(List<ByteString> changes, ByteString cluster, Map<Integer, Position> positions, Panel panel) {
     if (!canLodge(panel)) {
       return CompletableFuture.completedFuture(false);
     }
@@ -74,7 +78,9 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
                 || Collections.disjoint(panel.getMembersList(), reach().listed());
 
     Timer.Sample asked = Timer.start();
-    return ask(cluster, positions, among, keepers -> reach().areEnoughForReceipt(keepers, panel))
+    return ask(
+            cluster,
+            positions, changes, among, keepers -> reach().areEnoughForReceipt(keepers, panel))
         .thenApply(
             keepers -> {
               asked.stop(waits);
@@ -96,8 +102,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     List<String> members = panel.getMembersList();
     return ask(
             cluster,
-            positions,
-            members::contains,
+            positions, List.of(), members::contains,
             keepers -> !Collections.disjoint(keepers, members))
         .thenApply(keepers -> keepers.flatMap(some -> some.stream().findAny()));
   }
@@ -111,14 +116,13 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
   private synchronized CompletableFuture<Optional<Set<String>>> ask(
       ByteString cluster,
-      Map<Integer, Position> positions,
-      Predicate<String> among,
+      Map<Integer, Position> positions, List<ByteString> changes, Predicate<String> among,
       Predicate<Set<String>> enough) {
     if (closed) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     words.belongTo(cluster);
-    arrived.add(new Request(positions, among, enough, new CompletableFuture<>()));
+    arrived.add(new Request(positions, changes, among, enough, new CompletableFuture<>()));
     if (arrived.size() == 1) {
       loop.execute(() -> lodger.lodge(takeArrived()));
     }

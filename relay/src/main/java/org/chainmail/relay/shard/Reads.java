@@ -1,4 +1,8 @@
 package org.chainmail.relay.shard;
+import org.chainmail.protocol.Entry;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.frames.heads.LastingChange;
+import org.chainmail.wire.witness.RosterProof;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -206,6 +210,28 @@ final class Reads {
       proofs.addEntries(proven);
     }
     return RelayFrame.newBuilder().setProofs(proofs).build();
+  }
+
+  /** Those of a run, if it landed. */
+  List<ByteString> lastingChangesOf(Append run) {
+    ConversationId id = Protos.conversation(run.getConversation());
+    List<ByteString> changes = new ArrayList<>(0);
+    List<Entry> entries = Protos.entries(id, run.getEntriesList());
+    if (entries.stream().noneMatch(LastingChange::isMadeBy)) {
+      return changes;
+    }
+    Head head = Protos.headBefore(run.getIndex(), run.getPrevious());
+    for (Entry entry : entries) {
+      head = entry.headAfter(head);
+      if (LastingChange.isMadeBy(entry) && holds(id, head)) {
+        View view = new View(store.chain(id).state(), head.index(), store.entries(id));
+        Receipt receipt = Receipt.sign(store.statement(view.state, view.through), signer);
+        RosterProof.Builder proof = RosterProof.newBuilder().setReceipt(Protos.bytes(receipt.encode()))
+            .setEntry(proofs(view, view.through, List.of(view.through)).getProofs().getEntries(0));
+        changes.add(new LastingChange(id, proof.build()).encode());
+      }
+    }
+    return changes;
   }
 
   RelayFrame marks(UserId user, GetMarks request) {

@@ -1,4 +1,8 @@
 package org.chainmail.relay.shard;
+import java.util.ArrayList;
+import org.chainmail.relay.command.Operation;
+import org.chainmail.protocol.Level;
+import com.google.protobuf.ByteString;
 
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -270,11 +274,28 @@ final class Shard implements ShardMachine {
 
   @Override
   public void apply(long position, ByteBuffer command) throws IOException {
-    Leadership current = leadership;
-
-    ParsedCommand own = current == null ? null : current.sequencer().recall(command);
-    ParsedCommand parsed = own == null ? ParsedCommand.parse(command) : own;
+    ParsedCommand parsed = parse(command);
     onDisk(() -> apply(position, parsed));
+  }
+
+  private ParsedCommand parse(ByteBuffer command) throws IOException {
+    Leadership current = leadership;
+    ParsedCommand own = current == null ? null : current.sequencer().recall(command);
+    return own == null ? ParsedCommand.parse(command) : own;
+  }
+
+  @Override
+  public List<ByteString> lastingChangesOf(ByteBuffer command) throws IOException {
+    List<ByteString> changes = new ArrayList<>(0);
+    if (services.directory().level().isAtLeast(Level.THREE)) {
+      Reads reads = new Reads(store, services.signer());
+      for (Operation operation : parse(command).command().getOperationsList()) {
+        if (operation.hasAppend()) {
+          onDisk(() -> changes.addAll(reads.lastingChangesOf(operation.getAppend())));
+        }
+      }
+    }
+    return changes;
   }
 
   private void apply(long position, ParsedCommand command) {

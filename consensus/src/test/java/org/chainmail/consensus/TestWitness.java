@@ -24,8 +24,8 @@ final class TestWitness {
   volatile CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
   volatile List<String> members = List.of();
   volatile boolean far;
- volatile CompletableFuture<Boolean> answerToChanges = CompletableFuture.completedFuture(true);
- final Queue<String> changes = new ConcurrentLinkedQueue<>();
+  volatile CompletableFuture<Boolean> answerToChanges = CompletableFuture.completedFuture(true);
+  final Queue<String> changes = new ConcurrentLinkedQueue<>();
   final Queue<Position> lodgedByFollowers = new ConcurrentLinkedQueue<>();
   volatile int earlierShards;
   volatile String unheard = "";
@@ -52,7 +52,11 @@ final class TestWitness {
       }
 
       @Override
-      public CompletableFuture<Boolean> lodgeWith(List<ByteString> lasting, ByteString founding, Map<Integer, Position> words, Panel panel) {
+      public CompletableFuture<Boolean> lodgeWith(
+          List<ByteString> lasting,
+          ByteString founding,
+          Map<Integer, Position> words,
+          Panel panel) {
         CompletableFuture<Boolean> given = answerToChanges.copy();
         lasting.forEach(change -> changes.add(change.toStringUtf8()));
         return lasting.isEmpty() ? lodge(founding, words, panel) : given;

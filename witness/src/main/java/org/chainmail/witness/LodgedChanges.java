@@ -1,9 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.frames.heads.LastingChange;
-import org.chainmail.wire.identity.PrivateFiles;
-import org.chainmail.frames.Protos;
-import org.chainmail.protocol.Encoder;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +15,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.LastingChange;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.wire.identity.PrivateFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,11 @@ final class LodgedChanges {
 
   /** They survive a loss of power once this returns. */
   void keep(List<LastingChange> changes) throws IOException {
-    byte[] all = new Encoder().version().list(changes, (it, out) -> out.blob(it.encode().toByteArray())).toBytes();
+    byte[] all =
+        new Encoder()
+            .version()
+            .list(changes, (it, out) -> out.blob(it.encode().toByteArray()))
+            .toBytes();
     Path file = folder.resolve(UUID.randomUUID().toString());
     PrivateFiles.write(file, all);
     note(file, all.length);
@@ -76,9 +80,16 @@ final class LodgedChanges {
    */
   void passOn(Function<LastingChange, CompletableFuture<Boolean>> owners, Executor disk) {
     for (Path file : takeDue()) {
-      var _ = read(file).stream().map(owners)
-          .reduce(CompletableFuture.completedFuture(true), (all, next) -> all.thenCombine(next, Boolean::logicalAnd))
-          .thenAcceptAsync(stored -> onTried(file, stored && (file.toFile().delete() || Files.notExists(file))), disk);
+      var _ =
+          read(file).stream()
+              .map(owners)
+              .reduce(
+                  CompletableFuture.completedFuture(true),
+                  (all, next) -> all.thenCombine(next, Boolean::logicalAnd))
+              .thenAcceptAsync(
+                  stored ->
+                      onTried(file, stored && (file.toFile().delete() || Files.notExists(file))),
+                  disk);
     }
   }
 
@@ -100,9 +111,14 @@ final class LodgedChanges {
 
   private static List<LastingChange> read(Path file) {
     try {
-      return PrivateFiles.read(file, "lodged changes", MOST_BYTES, in -> in.list(_ -> LastingChange.decode(Protos.bytes(in.blob()))));
+      return PrivateFiles.read(
+          file,
+          "lodged changes",
+          MOST_BYTES,
+          in -> in.list(_ -> LastingChange.decode(Protos.bytes(in.blob()))));
     } catch (IOException e) {
-      LOG.error("Leaving some lodged changes to the other witnesses and the members: {}", e.getMessage());
+      LOG.error(
+          "Leaving some lodged changes to the other witnesses and the members: {}", e.getMessage());
       return List.of();
     }
   }

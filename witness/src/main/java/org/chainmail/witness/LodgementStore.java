@@ -1,7 +1,4 @@
 package org.chainmail.witness;
-import java.util.ArrayList;
-import java.util.List;
-import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -13,10 +10,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +25,7 @@ import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.LodgementFrame.Care;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -61,8 +61,8 @@ final class LodgementStore {
   private final Counter stored;
   private final Consumer<RuntimeException> onFailure;
   private final JointWords joint;
- private final LodgedChanges changes;
- private final List<LastingChange> unwrittenChanges = new ArrayList<>();
+  private final LodgedChanges changes;
+  private final List<LastingChange> unwrittenChanges = new ArrayList<>();
 
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
@@ -75,11 +75,16 @@ final class LodgementStore {
 
   /** {@code afterReads} runs a task on the same thread, once it has read what has arrived. */
   LodgementStore(
-      Path folder, LodgedChanges changes, Executor afterReads, Counter stored, Consumer<RuntimeException> onFailure)
+      Path folder,
+      LodgedChanges changes,
+      Executor afterReads,
+      Counter stored,
+      Consumer<RuntimeException> onFailure)
       throws IOException {
     PrivateFiles.createFolder(folder);
     this.folder = folder;
-    this.afterReads = afterReads; this.changes = changes;
+    this.afterReads = afterReads;
+    this.changes = changes;
     joint = new JointWords(folder);
     this.stored = stored;
     this.onFailure = onFailure;
@@ -139,7 +144,8 @@ final class LodgementStore {
 
   private void takeAheadOfItsWord(LastingChange change) throws Disconnect {
     if (changes.isFull()) {
-      throw new Disconnect(Disconnect.Reason.BUSY, "it holds too many changes that no owner has taken");
+      throw new Disconnect(
+          Disconnect.Reason.BUSY, "it holds too many changes that no owner has taken");
     }
     unwrittenChanges.add(change);
     if (unwrittenChanges.size() == 1) {
@@ -172,7 +178,7 @@ final class LodgementStore {
   /** It blocks this thread, since waking another would cost a receipt more than the sync does. */
   private void writeAndAnswer() throws IOException {
     writeChanges();
- if (mustSync || !joint.words().isEmpty()) {
+    if (mustSync || !joint.words().isEmpty()) {
       joint.putAll(unwritten);
     } else {
       for (var each : unwritten.entrySet()) {

@@ -1,12 +1,7 @@
 package org.chainmail.witness;
-import java.util.function.Consumer;
-import org.chainmail.wire.witness.Inquiry;
-import org.chainmail.wire.witness.Errand;
-import org.chainmail.frames.Protos;
-import com.google.protobuf.ByteString;
-import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,11 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.directory.ListedWitness;
+import org.chainmail.wire.witness.Errand;
 import org.chainmail.wire.witness.Errands;
+import org.chainmail.wire.witness.Inquiry;
 import org.chainmail.witness.Ownership.Way;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,12 @@ final class OwnerRoutes {
     List<InquiryLink> owners = ownership.isListed() ? ownersOf(change.conversation()) : List.of();
     Errand from = Errand.newBuilder().setUser("relay").build();
     owners.forEach(owner -> owner.send(from.toBuilder().setLodged(change.proof()).build()));
-    OpenInquiry.begin(Inquiry.newBuilder().setConversation(conversation).build(), from.toBuilder(), owners, loop, answer -> onStored.accept(answer.getDossiersCount() > 0));
+    OpenInquiry.begin(
+        Inquiry.newBuilder().setConversation(conversation).build(),
+        from.toBuilder(),
+        owners,
+        loop,
+        answer -> onStored.accept(answer.getDossiersCount() > 0));
   }
 
   /** Whether a new session's first bulletin should wait for its listing. */

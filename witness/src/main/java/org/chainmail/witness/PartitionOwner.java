@@ -1,6 +1,4 @@
 package org.chainmail.witness;
-import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Entry;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -27,7 +25,9 @@ import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
@@ -172,8 +172,10 @@ final class PartitionOwner {
             case COPY -> copies.take(errand.getCopy()).ifPresent(feeds::pass);
             case MARK ->
                 standing.onMark(source, errand.getMark(), directory.decrees().restoreNotices());
-            case LODGED -> { var _ = onLodged(errand.getLodged()); }
- case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
+            case LODGED -> {
+              var _ = onLodged(errand.getLodged());
+            }
+            case SUBSCRIBE, UNSUBSCRIBE, ASK, PLEDGE, KIND_NOT_SET -> {}
           }
         });
   }
@@ -218,7 +220,7 @@ final class PartitionOwner {
               .ifPresent(id -> feeds.pass(id, errand));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
       case LODGED -> onLodged(errand.getLodged()).ifPresent(id -> feeds.pass(id, errand));
- case COPY, MARK, KIND_NOT_SET -> {}
+      case COPY, MARK, KIND_NOT_SET -> {}
     }
   }
 

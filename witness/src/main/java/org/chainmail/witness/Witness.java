@@ -47,7 +47,7 @@ import org.chainmail.wire.transport.WebSocketServer;
  */
 public final class Witness implements AutoCloseable {
   private static final int HANDSHAKE_THREADS = 2;
- private static final int PASS_ON_MILLIS = 100;
+  private static final int PASS_ON_MILLIS = 100;
   private static final int LONGEST_LEAVE_SECONDS = 20;
 
   /** Masks keep browsers' scripts from fooling proxies. Between witnesses they only cost time. */
@@ -104,9 +104,14 @@ public final class Witness implements AutoCloseable {
     Path heads = config.data().resolve("heads");
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
-        new WitnessService.Threads(sockets.next(), owner.next(), nodes.next(), watch.timing(disk), naps);
+        new WitnessService.Threads(
+            sockets.next(), owner.next(), nodes.next(), watch.timing(disk), naps);
     LodgedChanges changes = new LodgedChanges(config.data().resolve("changes"));
- lodgements = new LodgementStore(config.data().resolve("positions"), changes, watch.timing(nodes.next()),
+    lodgements =
+        new LodgementStore(
+            config.data().resolve("positions"),
+            changes,
+            watch.timing(nodes.next()),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
     WitnessService.Surroundings around =
@@ -149,7 +154,12 @@ public final class Witness implements AutoCloseable {
       throw e;
     }
     service.start();
- var _ = disk.scheduleWithFixedDelay(() -> changes.passOn(service::giveToOwners, disk), 0, PASS_ON_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        disk.scheduleWithFixedDelay(
+            () -> changes.passOn(service::giveToOwners, disk),
+            0,
+            PASS_ON_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** While the disk hangs it has no links, so that the other owners take over. */

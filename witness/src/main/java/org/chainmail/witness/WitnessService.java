@@ -1,5 +1,4 @@
 package org.chainmail.witness;
-import org.chainmail.frames.heads.LastingChange;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;

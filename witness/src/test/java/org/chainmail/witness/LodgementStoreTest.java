@@ -122,7 +122,9 @@ class LodgementStoreTest {
 
   private LodgementStore open() throws IOException {
     return new LodgementStore(
-        folder.resolve("positions"), new LodgedChanges(folder.resolve("changes")), afterReads,
+        folder.resolve("positions"),
+        new LodgedChanges(folder.resolve("changes")),
+        afterReads,
         new SimpleMeterRegistry().counter("stored"),
         failure -> {
           throw failure;

@@ -1,10 +1,10 @@
 package org.chainmail.consensus.machine;
-import java.util.List;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.chainmail.consensus.storage.DamageException;
 
@@ -27,7 +27,9 @@ public interface ShardMachine extends AutoCloseable {
    * What an applied command did that no restore may undo, for the witnesses to store before anyone
    * is shown it.
    */
-  default List<ByteString> lastingChangesOf(ByteBuffer command) throws IOException { return List.of(); }
+  default List<ByteString> lastingChangesOf(ByteBuffer command) throws IOException {
+    return List.of();
+  }
 
   /**
    * Makes the state durable, and creates a folder of files that will never change. Runs while

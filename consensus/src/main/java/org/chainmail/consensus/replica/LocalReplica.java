@@ -311,7 +311,12 @@ final class LocalReplica implements Replica {
             long nowNanos = System.nanoTime();
             forWitnesses.onTick(gate.waitingNanos(nowNanos), nowNanos);
             scrubber.tick(nowNanos);
- context.services().reports().leader(context.group()).ifPresent(leader -> driver.onShownThrough(leader.getStatus().getAppliedPosition()));
+            context
+                .services()
+                .reports()
+                .leader(context.group())
+                .ifPresent(
+                    leader -> driver.onShownThrough(leader.getStatus().getAppliedPosition()));
             copyMib = context.store().replicaBytes() >> 20;
             readmission.tick(nowNanos, this::startIfConfirmed);
             Running parts = running;

@@ -1,6 +1,4 @@
 package org.chainmail.consensus.replica;
-import org.chainmail.consensus.storage.LogRecord;
-import com.google.protobuf.ByteString;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
@@ -15,6 +13,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.LogRecord;
 import org.chainmail.consensus.storage.PanelEntry;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.Snapshot;
@@ -45,6 +45,7 @@ final class MachineDriver extends StateMachineAdapter {
       new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
   private static final Status UNWITNESSED = new Status(RaftError.EPERM, "no witness has it");
   private static final int MOST_LODGED_TOGETHER = 256;
+
   /** Far more than a leader commits while it waits for the witnesses. */
   private static final int MOST_UNSHOWN_ENTRIES = 4096;
 
@@ -78,9 +79,9 @@ final class MachineDriver extends StateMachineAdapter {
       CompletableFuture.completedFuture(false);
 
   private CompletableFuture<Boolean> changesLodged = CompletableFuture.completedFuture(true);
- private volatile long shownThrough;
+  private volatile long shownThrough;
 
- /** How often the machine has been told that it leads. */
+  /** How often the machine has been told that it leads. */
   private long spells;
 
   MachineDriver(
@@ -116,7 +117,9 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   /** Some leader has shown so much, and so has lodged its lasting changes. */
-  void onShownThrough(long index) { shownThrough = index; }
+  void onShownThrough(long index) {
+    shownThrough = index;
+  }
 
   /** The last entry that the machine may have acted on. */
   long lastOffered() {
@@ -135,12 +138,16 @@ final class MachineDriver extends StateMachineAdapter {
       lastOffered = batch.getLast().position;
       lastOfferedCommand = batch.getLast().command.duplicate();
       batch.forEach(this::adoptIfPanel);
-      if (leaderTerm != 0) { holdOutput(); }
- boolean holdsOutput = leaderTerm != 0;
- List<ByteString> changes = new ArrayList<>(0);
+      if (leaderTerm != 0) {
+        holdOutput();
+      }
+      boolean holdsOutput = leaderTerm != 0;
+      List<ByteString> changes = new ArrayList<>(0);
       for (int i = 0; i < batch.size(); i++) {
         Committed entry = batch.get(i);
-        if (context.stopped() || !context.attempt(() -> apply(entry.position, entry.command)) || (holdsOutput && !context.attempt(() -> addLastingChanges(entry.command, changes)))) {
+        if (context.stopped()
+            || !context.attempt(() -> apply(entry.position, entry.command))
+            || (holdsOutput && !context.attempt(() -> addLastingChanges(entry.command, changes)))) {
           // JRaft counts the entry that it is at.
           entries.setErrorAndRollback(batch.size() - i + (entries.hasNext() ? 1 : 0), STOPPED);
           return;
@@ -149,10 +156,16 @@ final class MachineDriver extends StateMachineAdapter {
           lead(mutedTerm);
         }
         if (entry.done != null) {
-          entry.done.run(isMuted() ? UNWITNESSED.copy() : Status.OK()); } }
- if (holdsOutput) { releaseOutputOnceLodged(changes); } } }
+          entry.done.run(isMuted() ? UNWITNESSED.copy() : Status.OK());
+        }
+      }
+      if (holdsOutput) {
+        releaseOutputOnceLodged(changes);
+      }
+    }
+  }
 
- private static List<Committed> take(Iterator entries, int most) {
+  private static List<Committed> take(Iterator entries, int most) {
     List<Committed> batch = new ArrayList<>();
     for (; entries.hasNext() && batch.size() < most; entries.next()) {
       batch.add(new Committed(entries.getIndex(), entries.getData().slice(), entries.done()));
@@ -186,16 +199,22 @@ final class MachineDriver extends StateMachineAdapter {
     long spell = spells;
     if (!changes.isEmpty()) {
       Position word = word(leaderTerm);
-      changesLodged = lastClearing.thenCompose(cleared -> lodge(changes, word, cleared)).thenCombine(changesLodged, Boolean::logicalAnd);
+      changesLodged =
+          lastClearing
+              .thenCompose(cleared -> lodge(changes, word, cleared))
+              .thenCombine(changesLodged, Boolean::logicalAnd);
     }
-    var _ = lastClearing.thenCombine(changesLodged, Boolean::logicalAnd).whenComplete(
-            (yes, failure) -> {
-              if (failure == null && yes) {
-                context.attempt(() -> Links.writeAfter(() -> gate.onCleared(index)));
-              } else {
-                context.inLane(() -> muteIfStillIn(spell));
-              }
-            });
+    var _ =
+        lastClearing
+            .thenCombine(changesLodged, Boolean::logicalAnd)
+            .whenComplete(
+                (yes, failure) -> {
+                  if (failure == null && yes) {
+                    context.attempt(() -> Links.writeAfter(() -> gate.onCleared(index)));
+                  } else {
+                    context.inLane(() -> muteIfStillIn(spell));
+                  }
+                });
   }
 
   private synchronized void muteIfStillIn(long spell) {
@@ -205,8 +224,11 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   /** Each holds a receipt, so none may leave until its commit has been cleared. */
-  private CompletableFuture<Boolean> lodge(List<ByteString> changes, Position word, boolean cleared) {
-    return cleared && !changes.isEmpty() ? context.witnesses().lodge(word, changes) : CompletableFuture.completedFuture(cleared);
+  private CompletableFuture<Boolean> lodge(
+      List<ByteString> changes, Position word, boolean cleared) {
+    return cleared && !changes.isEmpty()
+        ? context.witnesses().lodge(word, changes)
+        : CompletableFuture.completedFuture(cleared);
   }
 
   private void addLastingChanges(ByteBuffer command, List<ByteString> changes) throws IOException {
@@ -218,7 +240,9 @@ final class MachineDriver extends StateMachineAdapter {
   /** The last leader may have died before it lodged them. */
   private void addUnshownChanges(List<ByteString> changes) throws IOException {
     long last = Math.max(lastOffered, context.applied());
-    for (long index = Math.max(shownThrough, last - MOST_UNSHOWN_ENTRIES) + 1; index <= last; index++) {
+    for (long index = Math.max(shownThrough, last - MOST_UNSHOWN_ENTRIES) + 1;
+        index <= last;
+        index++) {
       LogRecord entry = context.store().log().read(index);
       if (entry != null && !entry.isVoters()) {
         addLastingChanges(entry.payload(), changes);
@@ -242,7 +266,9 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private void apply(long position, ByteBuffer command) throws IOException {
-    if (!isForTheMachine(command)) { return; }
+    if (!isForTheMachine(command)) {
+      return;
+    }
     if (position > skipThrough) {
       machine.apply(position, command.duplicate());
     }
@@ -308,7 +334,8 @@ final class MachineDriver extends StateMachineAdapter {
   private synchronized void lead(long term) {
     Position word = word(term);
     List<ByteString> changes = new ArrayList<>();
-    boolean cleared = clearance.clear(word).join() && context.attempt(() -> addUnshownChanges(changes));
+    boolean cleared =
+        clearance.clear(word).join() && context.attempt(() -> addUnshownChanges(changes));
     if (!lodge(changes, word, cleared).join()) {
       mute(term);
       return;

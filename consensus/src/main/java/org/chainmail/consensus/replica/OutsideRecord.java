@@ -42,7 +42,8 @@ public interface OutsideRecord {
   CompletableFuture<Boolean> lodge(ByteString cluster, Map<Integer, Position> words, Panel panel);
 
   /** As {@link #lodge}, with changes that each witness must store before it answers. */
-  default CompletableFuture<Boolean> lodgeWith(List<ByteString> changes, ByteString cluster, Map<Integer, Position> words, Panel panel) {
+  default CompletableFuture<Boolean> lodgeWith(
+      List<ByteString> changes, ByteString cluster, Map<Integer, Position> words, Panel panel) {
     return lodge(cluster, words, panel);
   }
 

@@ -1,15 +1,15 @@
 package org.chainmail.frames.heads;
 
-import org.chainmail.wire.witness.RosterProof;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Limits;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.witness.RosterProof;
 
 /**
  * A saved removal, demotion or legal hold, as a relay node lodges it with the witnesses before it
@@ -23,8 +23,10 @@ public record LastingChange(ConversationId conversation, RosterProof proof) {
 
   public static boolean isMadeBy(Entry entry) {
     return switch (entry.header().kind()) {
-      case MEMBERS -> Control.of(entry) instanceof Control.Members change
-          && !(change.removed().isEmpty() && new RosterChange(entry, Head.NONE, change).demoted().isEmpty());
+      case MEMBERS ->
+          Control.of(entry) instanceof Control.Members change
+              && !(change.removed().isEmpty()
+                  && new RosterChange(entry, Head.NONE, change).demoted().isEmpty());
       case HOLD -> Ruling.subjectOf(entry).isPresent();
       default -> false;
     };
@@ -42,8 +44,10 @@ public record LastingChange(ConversationId conversation, RosterProof proof) {
   public static LastingChange decode(ByteString frame) {
     MalformedException.requireAtMost(frame.size(), MOST_BYTES, "a lodged change's size in bytes");
     try {
-      RosterProof proof = RosterProof.parseFrom(isIn(frame) ? frame.substring(MARK.size()) : ByteString.EMPTY);
-      return new LastingChange(Receipt.decode(proof.getReceipt().toByteArray()).conversation(), proof);
+      RosterProof proof =
+          RosterProof.parseFrom(isIn(frame) ? frame.substring(MARK.size()) : ByteString.EMPTY);
+      return new LastingChange(
+          Receipt.decode(proof.getReceipt().toByteArray()).conversation(), proof);
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedException("a lodged change cannot be read: " + e.getMessage());
     }

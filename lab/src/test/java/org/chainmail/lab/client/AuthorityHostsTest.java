@@ -1,5 +1,4 @@
 package org.chainmail.lab.client;
-import org.chainmail.lab.chaos.faults.HungDisk;
 
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +16,7 @@ import org.chainmail.authority.Authority;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.lab.chaos.faults.HungDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +31,7 @@ class AuthorityHostsTest {
   private enum Fault {
     KILL,
     PAUSE,
- HANG_THE_DISK,
+    HANG_THE_DISK,
     STOP,
     LOSE_THE_DISK
   }
@@ -40,10 +40,11 @@ class AuthorityHostsTest {
   @TempDir private Path root;
   private LocalCluster cluster;
   private Personnel personnel;
- private Optional<HungDisk> hung = Optional.empty();
+  private Optional<HungDisk> hung = Optional.empty();
 
   @AfterEach
-  void stop() { hung.ifPresent(HungDisk::close);
+  void stop() {
+    hung.ifPresent(HungDisk::close);
     cluster.kill();
     cluster.close();
     if (personnel != null) {
@@ -71,8 +72,9 @@ class AuthorityHostsTest {
       strike(fault, leader);
       awaitMoreOrders();
       if (fault == Fault.PAUSE) {
-        leader.resume(); }
- hung.ifPresent(HungDisk::close);
+        leader.resume();
+      }
+      hung.ifPresent(HungDisk::close);
       cluster.start(cluster.authorities());
       awaitMoreOrders();
       personnel.endWork();
@@ -87,7 +89,7 @@ class AuthorityHostsTest {
       case KILL -> host.kill();
       case PAUSE -> host.pause();
       case HANG_THE_DISK -> hung = HungDisk.of(host.pid().orElseThrow());
- case STOP -> host.stop();
+      case STOP -> host.stop();
       case LOSE_THE_DISK -> {
         Path file = host.dataDir().resolve(Authority.KEY_FILE);
         byte[] key = Files.readAllBytes(file);

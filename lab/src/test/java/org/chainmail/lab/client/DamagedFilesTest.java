@@ -1,5 +1,4 @@
 package org.chainmail.lab.client;
-import org.chainmail.client.Send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -24,6 +23,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
@@ -190,14 +190,21 @@ class DamagedFilesTest {
       return;
     }
     // No receipt comes while the witness is down.
- boolean isWitness = server.kind() == Server.Kind.WITNESS;
- List<Send> sends = new ArrayList<>();
- try { eventually(() -> (isWitness ? sendOnceSaved(sends) : write()) && (!server.isUp() || !tracer.isAlive()));
+    boolean isWitness = server.kind() == Server.Kind.WITNESS;
+    List<Send> sends = new ArrayList<>();
+    try {
+      eventually(
+          () ->
+              (isWitness ? sendOnceSaved(sends) : write())
+                  && (!server.isUp() || !tracer.isAlive()));
     } finally {
       tracer.destroy();
     }
     System.out.printf("Syncs of %s failed: %s%n", server, !server.isUp());
-    server.kill(); cluster.start(List.of(server)); sends.forEach(Hospital::saved); }
+    server.kill();
+    cluster.start(List.of(server));
+    sends.forEach(Hospital::saved);
+  }
 
   private boolean sendOnceSaved(List<Send> earlier) {
     if (earlier.isEmpty() || earlier.getLast().settled().isDone()) {

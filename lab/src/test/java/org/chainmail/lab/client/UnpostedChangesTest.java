@@ -5,11 +5,11 @@ import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.get;
 import static org.chainmail.lab.client.Hospital.saved;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.store.MemoryStore;
@@ -17,6 +17,7 @@ import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.lab.chaos.faults.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,9 +27,11 @@ class UnpostedChangesTest {
   @RegisterExtension final Hospital hospital = new Hospital(UnpostedChangesTest.class);
 
   @Test
-  void aRemovalThatHadItsReceiptStandsThoughEveryServerDiedAtOnce(@TempDir Path backups) throws IOException {
+  void aRemovalThatHadItsReceiptStandsThoughEveryServerDiedAtOnce(@TempDir Path backups)
+      throws IOException {
     LocalCluster cluster = hospital.cluster();
-    Device doctor = hospital.open(Hospital.withoutWitness(hospital.enrol("doctor")), new MemoryStore());
+    Device doctor =
+        hospital.open(Hospital.withoutWitness(hospital.enrol("doctor")), new MemoryStore());
     Device sister = hospital.device("sister");
     Device nurse = hospital.device("nurse");
     Conversation ward = found(doctor, sister, nurse);
@@ -37,7 +40,10 @@ class UnpostedChangesTest {
     try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
       for (Server node : cluster.nodes()) {
         String to = backups.resolve(node.name()).toString();
-        admin.send(List.of(node.address()), ClusterCommand.newBuilder().setBackupTo(to).build(), Hospital.PATIENCE);
+        admin.send(
+            List.of(node.address()),
+            ClusterCommand.newBuilder().setBackupTo(to).build(),
+            Hospital.PATIENCE);
       }
     }
 
@@ -59,7 +65,8 @@ class UnpostedChangesTest {
 
     saved(sister.conversation(ward.id()).send("not for the nurse"));
 
-    Conversation next = sister.conversation(Hospital.summary(sister, ward).successor().orElseThrow());
+    Conversation next =
+        sister.conversation(Hospital.summary(sister, ward).successor().orElseThrow());
     assertThat(get(next.catchUp()).members()).containsOnlyKeys(doctor.user(), sister.user());
   }
 }

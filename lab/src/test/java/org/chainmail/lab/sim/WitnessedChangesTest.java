@@ -8,7 +8,6 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -75,8 +74,6 @@ class WitnessedChangesTest extends DisasterWard {
   void soDoesOneThatWasMadeWhileAnOwnerWasDown(int owner) {
     assertARemovalOutlastsARestore(List.of(site.ownersOf(ward).get(owner)));
   }
-
-  
 
   private void assertARemovalOutlastsARestore(List<SimulatedWitness> down) {
     List<Long> backup = relay.backUp();

@@ -1,5 +1,4 @@
 package org.chainmail.relay.lodging;
-import com.google.protobuf.ByteString;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -7,6 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,13 +46,13 @@ final class Lodger {
    * Words that wait for an answer.
    *
    * @param changes go ahead of the words, so that one answer covers both
- * @param among the witnesses whose answer can count
+   * @param among the witnesses whose answer can count
    * @param keepers is given those that have them, or nothing if too few will
    */
   record Request(
       Map<Integer, Position> words,
-      
-      List<ByteString> changes, Predicate<String> among,
+      List<ByteString> changes,
+      Predicate<String> among,
       Predicate<Set<String>> enough,
       CompletableFuture<Optional<Set<String>>> keepers) {}
 
@@ -147,8 +147,12 @@ final class Lodger {
       Lodgement word = words.lodgementWith(Lists.transform(open, each -> each.request.words));
       frame = new LodgementFrame(Care.SYNC, Protos.bytes(word.signedBy(signer))).encode();
     }
-    List<ByteString> changes = open.stream().filter(each -> !link.wasSent(each.revision) && each.request.among.test(link.address())).flatMap(each -> each.request.changes.stream()).toList();
- link.send(revision, changes, frame);
+    List<ByteString> changes =
+        open.stream()
+            .filter(each -> !link.wasSent(each.revision) && each.request.among.test(link.address()))
+            .flatMap(each -> each.request.changes.stream())
+            .toList();
+    link.send(revision, changes, frame);
   }
 
   private void settle() {
@@ -185,7 +189,11 @@ final class Lodger {
       if (there == null
           || there.getTerm() != word.getValue().getTerm()
           || there.getIndex() < word.getValue().getIndex()) {
-        return false; } } return request.changes.isEmpty(); }
+        return false;
+      }
+    }
+    return request.changes.isEmpty();
+  }
 
   private void watchTheOldest() {
     if (open.isEmpty() && timer != null) {

@@ -105,10 +105,11 @@ final class WitnessLink implements FrameHandler {
 
   void send(long revision, List<ByteString> changes, byte[] frame) {
     Connection open = connection;
- if (open != null && open.isWritable()) { sent = revision;
+    if (open != null && open.isWritable()) {
+      sent = revision;
       unanswered.add(new Sent(revision, System.nanoTime()));
       changes.forEach(change -> open.write(change.toByteArray()));
- open.send(frame);
+      open.send(frame);
     }
   }
 

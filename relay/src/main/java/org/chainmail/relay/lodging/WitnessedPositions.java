@@ -61,12 +61,14 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   @Override
-  public CompletableFuture<Boolean> lodge(ByteString cluster, Map<Integer, Position> positions, Panel panel) {
+  public CompletableFuture<Boolean> lodge(
+      ByteString cluster, Map<Integer, Position> positions, Panel panel) {
     return lodgeWith(List.of(), cluster, positions, panel);
   }
 
   @Override
-  public CompletableFuture<Boolean> lodgeWith(List<ByteString> changes, ByteString cluster, Map<Integer, Position> positions, Panel panel) {
+  public CompletableFuture<Boolean> lodgeWith(
+      List<ByteString> changes, ByteString cluster, Map<Integer, Position> positions, Panel panel) {
     if (!canLodge(panel)) {
       return CompletableFuture.completedFuture(false);
     }
@@ -80,7 +82,10 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     Timer.Sample asked = Timer.start();
     return ask(
             cluster,
-            positions, changes, among, keepers -> reach().areEnoughForReceipt(keepers, panel))
+            positions,
+            changes,
+            among,
+            keepers -> reach().areEnoughForReceipt(keepers, panel))
         .thenApply(
             keepers -> {
               asked.stop(waits);
@@ -102,7 +107,9 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     List<String> members = panel.getMembersList();
     return ask(
             cluster,
-            positions, List.of(), members::contains,
+            positions,
+            List.of(),
+            members::contains,
             keepers -> !Collections.disjoint(keepers, members))
         .thenApply(keepers -> keepers.flatMap(some -> some.stream().findAny()));
   }
@@ -116,7 +123,9 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
   private synchronized CompletableFuture<Optional<Set<String>>> ask(
       ByteString cluster,
-      Map<Integer, Position> positions, List<ByteString> changes, Predicate<String> among,
+      Map<Integer, Position> positions,
+      List<ByteString> changes,
+      Predicate<String> among,
       Predicate<Set<String>> enough) {
     if (closed) {
       return CompletableFuture.completedFuture(Optional.empty());

@@ -1,8 +1,4 @@
 package org.chainmail.relay.shard;
-import org.chainmail.protocol.Entry;
-import org.chainmail.wire.relay.Append;
-import org.chainmail.frames.heads.LastingChange;
-import org.chainmail.wire.witness.RosterProof;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,9 +9,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
@@ -28,6 +26,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.LateOrders;
 import org.chainmail.relay.store.StoredEntries;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Checkpoint;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.Failure;
@@ -45,6 +44,7 @@ import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.relay.Read;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Wrap;
+import org.chainmail.wire.witness.RosterProof;
 
 /** Answers from committed state, each limited to what its caller may read. */
 final class Reads {
@@ -226,8 +226,11 @@ final class Reads {
       if (LastingChange.isMadeBy(entry) && holds(id, head)) {
         View view = new View(store.chain(id).state(), head.index(), store.entries(id));
         Receipt receipt = Receipt.sign(store.statement(view.state, view.through), signer);
-        RosterProof.Builder proof = RosterProof.newBuilder().setReceipt(Protos.bytes(receipt.encode()))
-            .setEntry(proofs(view, view.through, List.of(view.through)).getProofs().getEntries(0));
+        RosterProof.Builder proof =
+            RosterProof.newBuilder()
+                .setReceipt(Protos.bytes(receipt.encode()))
+                .setEntry(
+                    proofs(view, view.through, List.of(view.through)).getProofs().getEntries(0));
         changes.add(new LastingChange(id, proof.build()).encode());
       }
     }

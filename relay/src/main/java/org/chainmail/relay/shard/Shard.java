@@ -1,13 +1,11 @@
 package org.chainmail.relay.shard;
-import java.util.ArrayList;
-import org.chainmail.relay.command.Operation;
-import org.chainmail.protocol.Level;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +19,9 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;

@@ -1,7 +1,9 @@
 package org.chainmail.lab.chaos.faults;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import org.chainmail.cluster.Processes;
 
 /** Until it is closed, no sync of a running process returns. Its other threads run on. */
 public final class HungDisk implements AutoCloseable {
@@ -36,6 +38,6 @@ public final class HungDisk implements AutoCloseable {
 
   @Override
   public void close() {
-    tracer.destroyForcibly().onExit().join();
+    var _ = Processes.exitStatus(tracer.destroyForcibly(), Duration.ofMinutes(1));
   }
 }

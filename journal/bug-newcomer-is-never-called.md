@@ -11,6 +11,8 @@
 **Not taken.** Letting any member replace or reopen a call. The authority cannot tell who is a member, so anyone could then end a call or use up its sender's share. Others can only add people, or withdraw themselves.
 One kind of note for calls and summonses: a host of 0.5.0 that led during an upgrade would have dropped the calls on roles.
 
+**What failed.** At first every repeat worked the state out anew, which asks the relay who holds the role. The simulation's rule that an idle device falls silent caught that. An unchanged statement is now reused.
+
 **Cost.** A device with an unanswered call asks the authority every 30 s, slowing to every five minutes. The authority keeps a call until its sender ends it, or for 12 hours.
 
 **Test.** `WhoIsCalledTest`: `aNewcomerIsWokenThoughTheSenderIsOffline`, and the seeded `thoseWhoAreWokenAreExactlyThoseWhoOweAnAnswer`. The simulation now runs the real code for backups too.

@@ -77,6 +77,9 @@ final class OpenCalls implements Wakes.Statements {
   private final Task task;
   private final Map<ConversationId, ConversationReading> readings = new HashMap<>();
 
+  /** For those that have not changed since, so that saying it again reads and asks nothing. */
+  private final Map<Place, Wake> lastStated = new HashMap<>();
+
   /** Those that are being stated and have not changed since, and whether each is over. */
   private final Map<Place, Boolean> beingStated = new HashMap<>();
 
@@ -162,6 +165,7 @@ final class OpenCalls implements Wakes.Statements {
 
   private Watched changed(Watched watched, boolean byThisDevice) {
     beingStated.remove(watched.place);
+    lastStated.remove(watched.place);
     task.inNextStep();
     return watched.due(
         watched.pressing || byThisDevice, Math.min(watched.dueMillis, now() + GATHERING_MILLIS));
@@ -210,6 +214,14 @@ final class OpenCalls implements Wakes.Statements {
 
   /** Empty if this device has nothing to say of it, now or later. */
   private Wake state(Watched watched) {
+    long ageMillis = Math.max(0, now() - watched.sinceMillis);
+    Wake last = watched.pressing ? null : lastStated.get(watched.place);
+    if (last != null && last.getSummonsesCount() > 0) {
+      beingStated.put(watched.place, false);
+      return last.toBuilder()
+          .setSummonses(0, last.getSummonses(0).toBuilder().setAgeMs(ageMillis))
+          .build();
+    }
     ConversationId id = watched.place.part();
     ConversationHistory part = new ConversationHistory(id, parts);
     Message message = part.messageAt(watched.place.index()).orElse(null);
@@ -226,7 +238,9 @@ final class OpenCalls implements Wakes.Statements {
       return Wake.getDefaultInstance();
     }
     beingStated.put(watched.place, annotations.callOf(message).over());
-    return statements.of(message, annotations, Math.max(0, now() - watched.sinceMillis));
+    Wake statement = statements.of(message, annotations, ageMillis);
+    lastStated.put(watched.place, statement);
+    return statement;
   }
 
   @Override
@@ -272,6 +286,7 @@ final class OpenCalls implements Wakes.Statements {
 
   private void save(List<Watched> all) {
     parts.store.putNote(NOTE, new Encoder().list(all, Watched::write).toBytes());
+    lastStated.keySet().retainAll(new HashSet<>(all.stream().map(Watched::place).toList()));
     readings
         .keySet()
         .retainAll(

@@ -83,6 +83,14 @@ final class Films {
     return flags < 0 ? 3 << ((flags & 7) + 1) : 0;
   }
 
+  /** Old QuickTime has no box that names its kind, and begins with any other. */
+  static boolean isInBoxes(byte[] file) {
+    return holds(file, 4, "ftyp")
+        || (Stream.of("moov", "mdat", "wide", "free", "skip", "pnot").anyMatch(it -> holds(file, 4, it))
+            && Integer.toUnsignedLong(ByteBuffer.wrap(file).getInt()) <= file.length
+            && contains(file, "moov"));
+  }
+
   /** MP4, MOV or 3GP. Other boxes are blanked where they stand, since tracks cite offsets. */
   static byte[] boxes(byte[] file) {
     byte[] clean = file.clone();
@@ -126,7 +134,7 @@ final class Films {
     if (holds(file, 0, "\u001aE\u00df\u00a3")) {
       return contains(file, "LOCATION");
     }
-    return holds(file, 4, "ftyp")
+    return isInBoxes(file)
         && IntStream.range(0, file.length)
             .filter(at -> file[at] == 's' && holds(file, at, "stsd"))
             .anyMatch(at -> describesPath(file, at));

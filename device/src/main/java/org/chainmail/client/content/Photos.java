@@ -26,6 +26,10 @@ import org.chainmail.protocol.MalformedException;
  */
 final class Photos {
   private static final String END_OF_JPEG = "\u00ff\u00d9";
+  private static final int JPEG_APP8 = 0xffe8;
+  private static final int JPEG_LS_FRAME = 0xfff7;
+  private static final int JPEG_LS_PARAMETERS = 0xfff8;
+  private static final int JPEG_LS_EXTENDED_FRAME = 0xfff9;
   private static final int JFIF_WITHOUT_THUMBNAIL_BYTES = 14;
   private static final int PNG_SIGNATURE_BYTES = 8;
   private static final Set<String> PNG_KEPT =
@@ -70,7 +74,7 @@ final class Photos {
       if (holds(file, 0, "GIF87a") || holds(file, 0, "GIF89a")) {
         return Films.gif(file);
       }
-      if (holds(file, 4, "ftyp") && !isHeif(file) && !holds(file, 8, CANON_RAW)) {
+      if (Films.isInBoxes(file) && !isHeif(file) && !holds(file, 8, CANON_RAW)) {
         return Films.boxes(file);
       }
     } catch (Films.CompressedHeader _) {
@@ -135,6 +139,8 @@ final class Photos {
             holds(data, 0, "JFIF") && data.length == JFIF_WITHOUT_THUMBNAIL_BYTES;
         case JpegConstants.JPEG_APP2_MARKER -> holds(data, 0, "ICC_PROFILE");
         case JpegConstants.JPEG_APP14_MARKER -> holds(data, 0, "Adobe");
+        case JPEG_APP8 -> holds(data, 0, "mrfx"); // A transform of JPEG-LS's colours.
+        case JPEG_LS_FRAME, JPEG_LS_PARAMETERS, JPEG_LS_EXTENDED_FRAME -> true;
         default -> marker < JpegConstants.JFIF_MARKER;
       };
     }

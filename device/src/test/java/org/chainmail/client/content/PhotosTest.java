@@ -33,6 +33,27 @@ class PhotosTest {
   private static final byte[] ONE_PIXEL = Base64.getDecoder().decode("LwAAABAHEBERiIj+BwA=");
 
   @Test
+  void aLosslessJpegKeepsWhatDrawsIt() {
+    String frame = "\u00ff\u00f7\0\13\10\0\1\0\1\1\1\21\0" + "\u00ff\u00f8\0\5\1\0\1";
+    String colours = "\u00ff\u00e8\0\7mrfx\1";
+    String scan = "\u00ff\u00da\0\10\1\1\0\0\0\0\u00ff\177\u00ff\u00d9";
+    byte[] picture = bytes("\u00ff\u00d8" + colours + frame + scan);
+
+    assertThat(Photos.withoutMetadata(picture)).isEqualTo(picture);
+  }
+
+  @Test
+  void anOldFilmThatDoesNotNameItsKindIsCleanedToo() {
+    for (String first : List.of("", box("wide", ""), box("mdat", "pictures"))) {
+      byte[] film = bytes(first + box("moov", box("udta", SECRET)));
+
+      assertThat(text(Photos.withoutMetadata(film))).doesNotContain(SECRET).hasSize(film.length);
+    }
+    byte[] letter = bytes("The free bed is 4, said Dr Shamoov.");
+    assertThat(Photos.withoutMetadata(letter)).isEqualTo(letter);
+  }
+
+  @Test
   void aJpegKeepsItsPixelsAndOrientationAndNothingElse() throws IOException {
     byte[] sent = new OutgoingFile("notes.txt", "text/plain", jpeg()).bytes();
 

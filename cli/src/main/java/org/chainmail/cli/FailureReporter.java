@@ -46,7 +46,11 @@ final class FailureReporter {
       return Exit.ERROR;
     }
     err.println("chainmail: " + message.replace("\t", "  "));
-    return failure instanceof CommandFailure known ? known.status() : Exit.ERROR;
+    return switch (failure) {
+      case CommandFailure known -> known.status();
+      case ClusterException it when it.isUnconfirmed() -> Exit.PENDING;
+      default -> Exit.ERROR;
+    };
   }
 
   /** For a command that goes on after it. */

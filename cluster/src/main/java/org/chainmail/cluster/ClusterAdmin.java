@@ -61,15 +61,22 @@ public final class ClusterAdmin implements AutoCloseable {
    */
   public ClusterStatus send(List<HostAndPort> nodes, ClusterCommand command, Duration limit) {
     StringBuilder reasons = new StringBuilder();
+    boolean mayTakeEffect = false;
     for (HostAndPort node : nodes) {
+      Answer answer = new Answer();
       try {
-        return ask(node, command, limit).join();
+        return ask(node, command, limit, answer).join();
       } catch (CompletionException e) {
+        mayTakeEffect |= answer.isOpen && !command.hasStatus();
         Throwable cause = Throwables.getRootCause(e);
         String reason =
             cause instanceof TimeoutException ? "no answer in time" : cause.getMessage();
         reasons.append("\n  ").append(node).append(": ").append(reason);
       }
+    }
+    if (mayTakeEffect) {
+      throw ClusterException.unconfirmed(
+          "Not confirmed. The command may still take effect, and is safe to repeat:" + reasons);
     }
     throw new ClusterException(
         nodes.isEmpty()
@@ -90,7 +97,7 @@ public final class ClusterAdmin implements AutoCloseable {
     int stride = Math.ceilDiv(nodes.size(), MOST_OPINIONS);
     List<CompletableFuture<ClusterStatus>> others =
         Lists.partition(nodes, stride).stream()
-            .map(some -> ask(some.getLast(), STATUS, limit).exceptionally(_ -> first))
+            .map(some -> ask(some.getLast(), STATUS, limit, new Answer()).exceptionally(_ -> first))
             .toList();
     return Stream.concat(Stream.of(first), others.stream().map(CompletableFuture::join))
         .max(Comparator.comparing(ClusterStatus::getReady).thenComparingLong(ClusterAdmin::nodesUp))
@@ -123,8 +130,7 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private CompletableFuture<ClusterStatus> ask(
-      HostAndPort node, ClusterCommand command, Duration limit) {
-    Answer answer = new Answer();
+      HostAndPort node, ClusterCommand command, Duration limit, Answer answer) {
     DeviceFrame frame =
         DeviceFrame.newBuilder()
             .setRequest(REQUEST)
@@ -135,6 +141,7 @@ public final class ClusterAdmin implements AutoCloseable {
     return connecting
         .thenCompose(
             connection -> {
+              answer.isOpen = true;
               connection.send(frame);
               return answer.status;
             })
@@ -155,6 +162,9 @@ public final class ClusterAdmin implements AutoCloseable {
     private final CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
     private List<String> authority = List.of();
 
+    /** The command has left, and the node has not said that it did nothing. */
+    private volatile boolean isOpen;
+
     @Override
     public void onFrame(ByteBuf bytes) throws IOException {
       RelayFrame frame = RelayFrame.parseFrom(bytes.nioBuffer());
@@ -169,6 +179,7 @@ public final class ClusterAdmin implements AutoCloseable {
         status.complete(reply.getStatus().toBuilder().addAllAuthority(authority).build());
       } else {
         String reason = frame.hasFailure() ? frame.getFailure().getDetail() : reply.getError();
+        isOpen = reply.getUnconfirmed();
         status.completeExceptionally(new ClusterException(reason));
       }
     }

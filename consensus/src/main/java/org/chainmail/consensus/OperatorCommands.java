@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ClusterCommand;
@@ -172,8 +174,12 @@ final class OperatorCommands {
     Optional<MetaMachine> meta =
         replicas.machine(Groups.META).map(MetaMachine.class::cast).filter(MetaMachine::leads);
     if (meta.isPresent()) {
-      inTime(meta.get().edit(change));
-      return status();
+      var _ = change.apply(maps.newest()); // One that is refused here has surely changed nothing.
+      return orUnconfirmed(
+          () -> {
+            inTime(meta.get().edit(change));
+            return status();
+          });
     }
     String leader =
         services
@@ -187,7 +193,19 @@ final class OperatorCommands {
                             + String.join(
                                 ", ",
                                 Groups.placement(maps.newest(), Groups.META).getVotersList())));
-    return ask(leader, command);
+    return orUnconfirmed(() -> ask(leader, command));
+  }
+
+  /** What a leader has appended can commit after it has stepped down. */
+  private static ClusterReply orUnconfirmed(Supplier<ClusterReply> attempt) {
+    try {
+      return attempt.get();
+    } catch (RefusedException | CompletionException e) {
+      return ClusterReply.newBuilder()
+          .setError(RefusedException.reason(e))
+          .setUnconfirmed(true)
+          .build();
+    }
   }
 
   /** Goes to every node, and not through the meta group, which may be waiting for this too. */

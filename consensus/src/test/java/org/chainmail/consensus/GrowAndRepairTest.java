@@ -22,6 +22,32 @@ class GrowAndRepairTest {
   @TempDir Path folder;
 
   @Test
+  void aChangeThatItsLeaderCouldNotCommitIsUnconfirmedAndARefusedOneIsNot() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 1)) {
+      ClusterCommand.Builder grow = ClusterCommand.newBuilder().setGrowToShards(2);
+      await()
+          .until(
+              () -> cluster.anyUp().command(ClusterCommand.newBuilder().setDrainNode("nobody")),
+              it -> it.getError().contains("nobody") && !it.getUnconfirmed());
+
+      // It may notice that it is alone before it is asked, and then changes nothing.
+      await()
+          .until(
+              () -> {
+                cluster.heal();
+                String name = cluster.awaitSettled().getMetaLeader();
+                TestNode leader =
+                    cluster.nodes.stream()
+                        .filter(it -> it.name().equals(name))
+                        .findAny()
+                        .orElse(cluster.anyUp());
+                cluster.isolate(leader);
+                return leader.command(grow).getUnconfirmed();
+              });
+    }
+  }
+
+  @Test
   void growsFromThreeNodesToNineSurvivesAZoneAndShrinksBackUnderLoad() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 6);
         Traffic traffic = new Traffic(cluster, 6)) {

@@ -86,7 +86,8 @@ final class Films {
   /** Old QuickTime has no box that names its kind, and begins with any other. */
   static boolean isInBoxes(byte[] file) {
     return holds(file, 4, "ftyp")
-        || (Stream.of("moov", "mdat", "wide", "free", "skip", "pnot").anyMatch(it -> holds(file, 4, it))
+        || (Stream.of("moov", "mdat", "wide", "free", "skip", "pnot")
+                .anyMatch(it -> holds(file, 4, it))
             && Integer.toUnsignedLong(ByteBuffer.wrap(file).getInt()) <= file.length
             && contains(file, "moov"));
   }

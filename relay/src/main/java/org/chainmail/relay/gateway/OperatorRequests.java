@@ -31,8 +31,10 @@ record OperatorRequests(Cluster cluster, DirectoryCopy mirror, Executor slowWork
 
   private byte[] noted(ClusterCommand command, byte[] reply, Certificate operator) {
     try {
-      if (!ClusterReply.parseFrom(reply).hasError()) {
-        mirror.noteAct(operator, "cluster", TextFormat.printer().shortDebugString(command));
+      ClusterReply answer = ClusterReply.parseFrom(reply);
+      if (!answer.hasError() || answer.getUnconfirmed()) {
+        String words = TextFormat.printer().shortDebugString(command);
+        mirror.noteAct(operator, "cluster", answer.hasError() ? "not confirmed: " + words : words);
       }
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The people in a {@link Sheet}.
  *
  * @param userHeading the heading of the column that the user names came from
+ * @param posts every row, so that someone who has two posts comes twice
  * @param gone those whom it marks as having left, who are not among the people
  * @param quotedLogins what could be logins inside rows of several lines, with each row's line
  * @param remarks what the operator should hear of how it was read
@@ -31,6 +32,7 @@ public record StaffList(
     Path file,
     String userHeading,
     List<Person> people,
+    List<Person> posts,
     Set<UserId> gone,
     Map<String, Long> quotedLogins,
     List<String> remarks) {
@@ -72,6 +74,7 @@ public record StaffList(
     Departures departures =
         new Departures(sheet, columns.all(), LocalDate.now(ZoneId.systemDefault()));
     Map<UserId, Person> people = new LinkedHashMap<>();
+    List<Person> posts = new ArrayList<>();
     Set<UserId> gone = new HashSet<>();
     sheet.forEach(
         columns.user(),
@@ -79,7 +82,8 @@ public record StaffList(
           if (departures.marksAsGone(row.cells())) {
             Sheet.asLogin(StaffColumns.cell(row.cells(), columns.user())).ifPresent(gone::add);
           } else {
-            add(person(row, columns), people);
+            posts.add(person(row, columns));
+            add(posts.getLast(), people);
           }
         });
     gone.removeAll(people.keySet()); // One post of theirs has ended, and another has not.
@@ -87,6 +91,7 @@ public record StaffList(
         file,
         sheet.headings().get(columns.user()),
         List.copyOf(people.values()),
+        List.copyOf(posts),
         gone,
         sheet.quotedLogins(columns.user()),
         remarks(sheet, departures, gone.size()));

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -7,7 +8,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.chainmail.authority.StaffList;
+import org.chainmail.client.text.Legible;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which readers belong in which of a board's channels. Nobody is moved, since they would lose its
@@ -15,6 +21,43 @@ import org.chainmail.protocol.UserId;
  */
 final class BoardPlan {
   private BoardPlan() {}
+
+  /** But for case, and for differences that nobody can see. */
+  static boolean isSameName(String one, String other) {
+    return asSeen(one).equalsIgnoreCase(asSeen(other));
+  }
+
+  private static String asSeen(String name) {
+    return Normalizer.normalize(Legible.line(name), Normalizer.Form.NFC);
+  }
+
+  /** Those with a post there, or with no department all. Another spelling of it is an error. */
+  static List<UserId> inDepartment(List<StaffList.Person> posts, @Nullable String department) {
+    Set<UserId> found = new LinkedHashSet<>();
+    for (StaffList.Person post : posts) {
+      String listed = post.department().orElse("");
+      if (department == null || isSameName(listed, department)) {
+        found.add(post.user());
+      } else if (Names.roleKey(listed).equals(Names.roleKey(department))) {
+        throw new CommandFailure(
+            "Nothing was changed. Line %d has the department '%s', which may or may not be '%s'. Spell them alike, or give a list of the one department."
+                .formatted(post.line(), listed, department));
+      }
+    }
+    return List.copyOf(found);
+  }
+
+  /**
+   * New channels first, and then the present ones from the last. If that is cut short, a new sender
+   * lacks the first channel, and so can tell that some are missing.
+   */
+  static List<Integer> order(int present, int planned) {
+    return IntStream.concat(
+            IntStream.range(present, planned),
+            IntStream.range(0, present).map(i -> present - 1 - i))
+        .boxed()
+        .toList();
+  }
 
   /** Gives the readers of each present channel, in order, and then those of any new ones. */
   static List<Set<UserId>> seat(

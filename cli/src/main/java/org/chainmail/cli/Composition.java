@@ -17,9 +17,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
-import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -71,18 +69,16 @@ record Composition(
       Conversation conversation,
       SendOptions options)
       throws IOException, InterruptedException, ExecutionException {
-    Conversation named = parts.getLast();
     Optional<Outcome> known =
         options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
     if (known.isPresent()) {
       // Before anything that can fail, since the first may land whatever is said of this one.
-      Optional<Content> earlier = sentUnder(options.id().get(), action, device, named);
+      Optional<Content> earlier = device.sentUnder(options.id().get()).get().flatMap(Content::in);
       if (earlier.isEmpty()
           && (known.get() instanceof Outcome.Refused || known.get().equals(Outcome.UNKNOWN))) {
         return Content.of(text)
             .sendTo(conversation, options); // It was cleared, and keeps its outcome.
       }
-      // The library would report the earlier send's outcome, as if this message had been saved.
       if (earlier.isEmpty() || !isSame(earlier.get())) {
         throw new CommandFailure("That id belongs to another message, so this one was not sent.");
       }
@@ -186,25 +182,6 @@ record Composition(
       throw new CommandFailure(
           "Nothing was sent, because the file was not saved: " + Messages.whyNotMoved(e) + ".");
     }
-  }
-
-  private static Optional<Content> sentUnder(
-      SendId id, DeviceAction action, Device device, Conversation conversation)
-      throws InterruptedException, ExecutionException {
-    // The outbox first, because a send may leave it at any moment by being saved.
-    List<Unsent> unsent = conversation.unsent().get();
-    if (device.outcome(id).get().orElse(Outcome.PENDING) instanceof Outcome.Saved saved) {
-      return action
-          .await(device.conversation(saved.receipt().conversation()).from(saved.index(), 1))
-          .stream()
-          .filter(item -> item.hash().equals(saved.hash()))
-          .findAny()
-          .flatMap(item -> ((Message) item).content());
-    }
-    return unsent.stream()
-        .filter(one -> one.id().equals(id))
-        .findAny()
-        .flatMap(one -> Content.in(one.payload()));
   }
 
   /**

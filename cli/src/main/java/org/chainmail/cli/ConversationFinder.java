@@ -182,7 +182,11 @@ final class ConversationFinder {
     }
     // The one that is meant may be a conversation that this device has yet to hear of.
     boolean caughtUp = true;
-    if (known.isEmpty() || (writes && known.size() == 1)) {
+    if (known.isEmpty() && use == Use.SEND_AFRESH && hasCalled(name)) {
+      // A call must not wait for a shard that it has nothing to do with.
+      action.awaitConnectionOr(device, "Nothing was done.");
+      caughtUp = DeviceAction.finishes(device.catchUp(), Comparators.min(action.patience, BRIEFLY));
+    } else if (known.isEmpty() || (writes && known.size() == 1)) {
       action.await(device.catchUp());
     } else {
       caughtUp = DeviceAction.finishes(device.catchUp(), action.patience);
@@ -216,6 +220,14 @@ final class ConversationFinder {
     return !caughtUp && found.title().equals(name)
         ? conversation.requiring(new Condition.Titled(name))
         : conversation;
+  }
+
+  private boolean hasCalled(String role) {
+    return device.conversations().join().stream()
+        .anyMatch(
+            it ->
+                it.isAdmin(device.user())
+                    && it.duty().filter(duty -> isCalled(duty, role)).isPresent());
   }
 
   /** The user's own with a role, and if they are on its rota, each caller's. */

@@ -10,6 +10,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
@@ -35,6 +36,15 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
 
   Send send(DeviceAction action, Device device, Conversation conversation)
       throws InterruptedException, ExecutionException {
+    return send(action, device, conversation, SendId.random());
+  }
+
+  Send send(DeviceAction action, Device device, Conversation conversation, SendId id)
+      throws InterruptedException, ExecutionException {
+    if (device.outcome(id).get().isPresent()) {
+      List<Control.Seat> seats = added.stream().map(user -> seat(user, Optional.empty())).toList();
+      return conversation.changeMembers(removed, seats, false, id);
+    }
     boolean current =
         (!added.isEmpty() || !nonMembers(newest(device, conversation)).isEmpty())
             && action.catchesUp(conversation);
@@ -56,7 +66,8 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
             .map(user -> seat(user, known))
             .filter(seat -> !(sparing && isHeld(seat, known)) || departed.contains(seat.user()))
             .toList(),
-        admin == null);
+        admin == null,
+        id);
   }
 
   /** After a restore the change lands in the newest part, whichever was named. */

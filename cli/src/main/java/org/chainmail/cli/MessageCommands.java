@@ -8,6 +8,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.content.Content;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -78,11 +79,17 @@ final class MessageCommands {
       name = "withdraw",
       description = "Have members' devices stop showing a message of yours.")
   static final class Withdraw extends OnMessage {
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description = "32 hex digits. Repeating it under the same id withdraws nothing more.")
+    @Nullable String id;
+
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
       Message own = messageIn(device, conversation, it -> it.author().equals(device.user()));
-      Send send = Messages.withdraw(device, conversation, own);
+      Send send = Messages.withdraw(device, conversation, own, Messages.idOf(id));
       int status = report(send, send.await(patience));
       if (status == Exit.PENDING) {
         tellPending();

@@ -13,6 +13,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
@@ -21,6 +22,7 @@ import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Reached;
+import org.jspecify.annotations.Nullable;
 
 /** What commands and programs do with a message that they name by its index. */
 final class Messages {
@@ -71,6 +73,11 @@ final class Messages {
         .completed(message);
   }
 
+  /** The one that the caller gave, or else a new one. */
+  static SendId idOf(@Nullable String given) {
+    return given == null ? SendId.random() : SendId.parse(given);
+  }
+
   static boolean asksForAnswer(Device device, Message message) {
     return message.content().filter(Content::urgent).isPresent()
         && !message.author().equals(device.user());
@@ -83,7 +90,7 @@ final class Messages {
     return named.acknowledge(message);
   }
 
-  static Send withdraw(Device device, Conversation named, Message message) {
+  static Send withdraw(Device device, Conversation named, Message message, SendId id) {
     if (!message.author().equals(device.user())
         || message.content().filter(it -> !it.isRemark()).isEmpty()) {
       throw new CommandFailure(
@@ -91,7 +98,8 @@ final class Messages {
     }
     Conversation newest = Successors.onFrom(device, named).getLast();
     return Content.withdrawing(message)
-        .sendTo(newest, new Printed(device, newest).sight().declareIn(SendOptions.DEFAULT));
+        .sendTo(
+            newest, new Printed(device, newest).sight().declareIn(SendOptions.DEFAULT.withId(id)));
   }
 
   static List<Reached> reached(DeviceAction action, Device device, Message message)

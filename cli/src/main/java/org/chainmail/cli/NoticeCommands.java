@@ -25,7 +25,6 @@ import org.chainmail.client.people.NoticeCount;
 import org.chainmail.client.text.Legible;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.device.Boards;
-import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +80,7 @@ final class NoticeCommands {
       if (board.audience().isEmpty()) {
         throw misuse("An audience needs a name.");
       }
-      List<Summary> channels = device.boards().own().get().getOrDefault(board, List.of());
+      List<Summary> channels = device.boards().channelsOf(board).get();
       Set<UserId> admins = new LinkedHashSet<>(senders != null ? senders : adminsOf(channels));
       admins.add(device.user());
       List<Set<UserId>> plan =
@@ -90,7 +89,8 @@ final class NoticeCommands {
               readers(device, admins),
               Board.READERS_PER_CHANNEL);
       int status = Exit.DONE;
-      for (int i = 0; i < plan.size(); i++) {
+      int last = channels.isEmpty() ? 0 : Board.channelIn(channels.getLast().title());
+      for (int i : BoardPlan.order(channels.size(), plan.size())) {
         List<Control.Seat> seats =
             Sets.union(admins, plan.get(i)).stream()
                 .map(it -> new Control.Seat(it, admins.contains(it)))
@@ -98,9 +98,13 @@ final class NoticeCommands {
         Optional<Send> change =
             i < channels.size()
                 ? reseat(device, channels.get(i), seats)
-                : found(device, board.titleOf(i + 1), seats);
+                : found(device, board.titleOf(last + 1 + i - channels.size()), seats);
         if (change.isPresent()) {
           status = Math.max(status, report(change.get(), change.get().await(patience)));
+        }
+        if (status != Exit.DONE) {
+          tell("The audience is NOT UP TO DATE. Repeat this before anyone posts to it.");
+          return status;
         }
       }
       tell(
@@ -119,14 +123,9 @@ final class NoticeCommands {
 
     private Set<UserId> readers(Device device, Set<UserId> admins) throws Exception {
       List<UserId> listed =
-          StaffList.read(list, sheet.format(), null, null).people().stream()
-              .filter(
-                  it ->
-                      department == null
-                          || it.department()
-                              .map(Names::key)
-                              .equals(Optional.of(Names.key(department))))
-              .map(StaffList.Person::user)
+          BoardPlan.inDepartment(
+                  StaffList.read(list, sheet.format(), null, null).posts(), department)
+              .stream()
               .filter(it -> !admins.contains(it))
               .toList();
       Set<UserId> readers = new LinkedHashSet<>(listed);
@@ -191,10 +190,10 @@ final class NoticeCommands {
     int run(Device device) throws Exception {
       Posted posted = post(this, device, audience, id, text);
       print(posted.id, posted.json());
-      if (posted.saved < posted.channels) {
+      if (posted.saved < posted.sends.size()) {
         tell(
             "It is saved in only %d of %d channels. Repeat this with --id %s."
-                .formatted(posted.saved, posted.channels, posted.id));
+                .formatted(posted.saved, posted.sends.size(), posted.id));
         return Exit.PENDING;
       }
       return Exit.DONE;
@@ -224,18 +223,23 @@ final class NoticeCommands {
     }
   }
 
-  record Posted(SendId id, int channels, long saved) {
+  record Posted(SendId id, List<SendId> sends, long saved) {
     JsonObject json() {
-      return new JsonObject().put("id", id).put("channels", channels).put("saved", saved);
+      return new JsonObject().put("id", id).put("channels", sends.size()).put("saved", saved);
     }
   }
 
   static Posted post(
       DeviceAction action, Device device, String audience, @Nullable String id, String text)
       throws InterruptedException, ExecutionException {
-    SendId notice = id == null ? SendId.random() : SendId.parse(id);
-    List<SendId> sends =
-        device.boards().post(ownBoard(action, device, audience), notice, text).get();
+    SendId notice = Messages.idOf(id);
+    // A repeat must not fail for want of the relay, since the first may land.
+    Optional<Board> earlier =
+        device.boards().postedTo(notice).get().stream()
+            .filter(it -> isNamed(it, audience))
+            .findAny();
+    Board board = earlier.isPresent() ? earlier.get() : ownBoard(action, device, audience);
+    List<SendId> sends = device.boards().post(board, notice, text).get();
     Supplier<Stream<Outcome>> outcomes =
         () -> sends.stream().map(it -> device.outcome(it).join().orElse(Outcome.PENDING));
     boolean _ =
@@ -247,7 +251,7 @@ final class NoticeCommands {
         .map(Wording::of)
         .forEach(action::tell);
     return new Posted(
-        notice, sends.size(), outcomes.get().filter(Outcome.Saved.class::isInstance).count());
+        notice, sends, outcomes.get().filter(Outcome.Saved.class::isInstance).count());
   }
 
   static NoticeCount count(DeviceAction action, Device device, String audience, @Nullable String id)
@@ -276,20 +280,27 @@ final class NoticeCommands {
 
   private static Board ownBoard(DeviceAction action, Device device, String audience)
       throws InterruptedException, ExecutionException {
-    return boardNamed(action, device, audience)
-        .orElseThrow(
-            () ->
-                new CommandFailure(
-                    "You may post notices to no audience called '%s'.".formatted(audience)));
+    Optional<Board> board = boardNamed(action, device, audience);
+    if (board.isEmpty()) {
+      // It fails with the cause, if that is a title which this device cannot read yet.
+      var _ =
+          device.boards().channelsOf(Board.named(Legible.line(audience), SendId.random())).get();
+    }
+    return board.orElseThrow(
+        () ->
+            new CommandFailure(
+                "You may post notices to no audience called '%s'.".formatted(audience)));
+  }
+
+  private static boolean isNamed(Board board, String name) {
+    return BoardPlan.isSameName(board.audience(), name) || board.tag().equals(name);
   }
 
   private static Optional<Board> boardNamed(DeviceAction action, Device device, String name)
       throws InterruptedException, ExecutionException {
     action.await(device.catchUp());
     List<Board> found =
-        device.boards().own().get().keySet().stream()
-            .filter(it -> it.audience().equalsIgnoreCase(name.strip()) || it.tag().equals(name))
-            .toList();
+        device.boards().own().get().keySet().stream().filter(it -> isNamed(it, name)).toList();
     if (found.size() > 1) {
       throw new CommandFailure(
           "Several audiences have that name. Give one's tag, from its channels' titles: "

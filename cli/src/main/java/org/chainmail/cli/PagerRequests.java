@@ -9,9 +9,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;
@@ -78,13 +80,13 @@ record PagerRequests(
             output.error(request.ref(), FailureReporter.explain(e));
           }
         });
-    boolean _ =
-        Waiting.until(
-            action.patience,
-            () ->
-                device.onCall().teamCall(id).join().stream()
-                    .flatMap(it -> it.legs().stream())
-                    .allMatch(leg -> leg.call().isPresent() || leg.failure().isPresent()));
+    BooleanSupplier isSent =
+        () ->
+            device.onCall().teamCall(id).join().stream()
+                .flatMap(it -> it.legs().stream())
+                .allMatch(leg -> leg.call().isPresent() || leg.failure().isPresent());
+    output.alsoAwait(isSent);
+    boolean _ = Waiting.until(action.patience, isSent);
     List<TeamCall.Leg> legs = device.onCall().teamCall(id).get().orElseThrow().legs();
     answer(
         request,
@@ -94,12 +96,15 @@ record PagerRequests(
 
   void postNotice(PipeRequest request) throws InterruptedException, ExecutionException {
     String audience = required(request.audience(), "audience");
-    answer(
-        request,
-        "posted",
+    NoticeCommands.Posted posted =
         NoticeCommands.post(
-                action, device, audience, request.id(), required(request.text(), "text"))
-            .json());
+            action, device, audience, request.id(), required(request.text(), "text"));
+    output.alsoAwait(
+        () ->
+            posted.sends().stream()
+                .noneMatch(
+                    it -> device.outcome(it).join().orElse(null) instanceof Outcome.Pending));
+    answer(request, "posted", posted.json());
   }
 
   void countNotice(PipeRequest request) throws InterruptedException, ExecutionException {

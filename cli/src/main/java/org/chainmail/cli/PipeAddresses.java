@@ -3,12 +3,15 @@ package org.chainmail.cli;
 import static org.chainmail.cli.PipeRequest.required;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -24,10 +27,12 @@ import org.chainmail.protocol.UserId;
  */
 final class PipeAddresses {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+  private static final Duration BRIEFLY = Duration.ofSeconds(3);
 
   private final DeviceAction action;
   private final Device device;
   private final Map<String, UserId> roles = new HashMap<>();
+  private final Set<ConversationId> checkedChats = new HashSet<>();
 
   PipeAddresses(DeviceAction action, Device device) {
     this.action = action;
@@ -41,13 +46,23 @@ final class PipeAddresses {
         throw new CommandFailure(
             "A request names just one of \"user\", \"conversation\" and \"role\".");
       }
-      return Successors.partsOf(
-          device, action.await(device.chatWith(UserId.typed(request.user()))));
+      return Successors.partsOf(device, chatWith(UserId.typed(request.user()), request));
     }
     Optional<UserId> role = roleIn(request);
     return role.isPresent() && request.reply() == null && request.correct() == null
         ? Successors.partsOf(device, action.await(device.onCall().writeTo(role.get())))
         : existing(request);
+  }
+
+  /** The chat that the device holds may have become a group, where the send would be refused. */
+  private Conversation chatWith(UserId user, PipeRequest request)
+      throws InterruptedException, ExecutionException {
+    Conversation held = action.await(device.chatWith(user));
+    if (isRepeat(device, request) || !checkedChats.add(held.id())) {
+      return held;
+    }
+    boolean _ = DeviceAction.finishes(held.catchUp(), Comparators.min(action.patience, BRIEFLY));
+    return action.await(device.chatWith(user));
   }
 
   List<Conversation> existing(PipeRequest request) throws InterruptedException, ExecutionException {
@@ -101,7 +116,7 @@ final class PipeAddresses {
       if (known.isPresent()) {
         return known.map(Duty::role);
       }
-      action.await(device.catchUp());
+      action.awaitConnectionOr(device, "Nothing was done.");
       Duty duty =
           new ConversationFinder(action, device)
               .roleNamed(request.role())

@@ -172,11 +172,13 @@ final class PipeCommand extends DeviceAction {
         answerOnceSettled(
             device,
             request,
-            Messages.withdraw(device, device.conversation(own.conversation()), own));
+            Messages.withdraw(
+                device, device.conversation(own.conversation()), own, Messages.idOf(request.id())));
       }
       case "tag" -> {
         Conversation newest = newestPart(device, addresses.existing(request));
-        answerOnceSettled(device, request, newest.tag(request.about()));
+        answerOnceSettled(
+            device, request, newest.tag(request.about(), Messages.idOf(request.id())));
       }
       case "reached" -> pager.showReached(request);
       case "team_call" -> pager.callTeam(request);
@@ -277,7 +279,7 @@ final class PipeCommand extends DeviceAction {
         Boolean.TRUE.equals(request.admin())
             ? NewConversation.ofAdmins(title, members)
             : NewConversation.of(title, members);
-    SendId id = request.id() == null ? SendId.random() : SendId.parse(request.id());
+    SendId id = Messages.idOf(request.id());
     Optional<Outcome> known = device.outcome(id).get();
     if (known.orElse(null) instanceof Outcome.Saved earlier && earlier.index() > 0) {
       throw new CommandFailure("That id belongs to a message, so nothing was created.");
@@ -292,7 +294,7 @@ final class PipeCommand extends DeviceAction {
       throws InterruptedException, ExecutionException {
     Send change =
         new MemberChange(users(request.remove()), users(request.add()), request.admin())
-            .send(this, device, conversation);
+            .send(this, device, conversation, Messages.idOf(request.id()));
     lastChanges.put(conversation.id(), change);
     hasSeated = true;
     return change;

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,8 +13,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
+import org.chainmail.cluster.Waiting;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,9 @@ final class PipeOutput {
 
   /** In order, and off the device's thread, which must never wait for the program. */
   private final Executor answers = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+
+  /** Only the thread that reads the input uses it. */
+  private final List<BooleanSupplier> others = new ArrayList<>();
 
   private boolean leftPending;
   private boolean ended;
@@ -91,7 +97,22 @@ final class PipeOutput {
 
   /** False if some are still under way after that long. */
   boolean awaitOutcomes(Duration patience) throws InterruptedException {
-    return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS);
+    long endNanos = System.nanoTime() + patience.toNanos();
+    return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS)
+        && (haveOthersEnded()
+            || Waiting.until(
+                Duration.ofNanos(endNanos - System.nanoTime()), this::haveOthersEnded));
+  }
+
+  /** For a request that has had its answer, though its sends may still be pending. */
+  void alsoAwait(BooleanSupplier hasEnded) {
+    others.removeIf(BooleanSupplier::getAsBoolean);
+    others.add(hasEnded);
+  }
+
+  private boolean haveOthersEnded() {
+    others.removeIf(BooleanSupplier::getAsBoolean);
+    return others.isEmpty();
   }
 
   /**

@@ -74,8 +74,17 @@ final class TeamCallCommand extends DeviceAction {
   static SendId start(
       DeviceAction action, Device device, @Nullable String id, List<String> names, Content words)
       throws InterruptedException, ExecutionException {
-    SendId call = id == null ? SendId.random() : SendId.parse(id);
-    action.await(device.catchUp());
+    SendId call = Messages.idOf(id);
+    // A repeat must not fail for want of the relay, since the first may land.
+    if (!device.onCall().repeatTeamCall(call, names, words).get()) {
+      action.awaitConnectionOr(device, "NOBODY was called.");
+      device.onCall().callTeam(call, rolesNamed(action, device, names), words).get();
+    }
+    return call;
+  }
+
+  private static List<Duty> rolesNamed(DeviceAction action, Device device, List<String> names)
+      throws InterruptedException, ExecutionException {
     List<Duty> roles = new ArrayList<>();
     for (String name : names) {
       roles.add(
@@ -86,8 +95,7 @@ final class TeamCallCommand extends DeviceAction {
                       new CommandFailure(
                           "There is no on-call role '%s', so NOBODY was called.".formatted(name))));
     }
-    device.onCall().callTeam(call, roles, words).get();
-    return call;
+    return roles;
   }
 
   /** Gives each role's part whenever it changes, until none is awaited or the time is up. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,6 +208,33 @@ class PagerIT {
                 "{'op':'count_notice','audience':'ICU'}"))
         .containsSubsequence("\"saved\":1", "\"readers\":1", "\"acknowledged\":0");
     assertThat(Ward.texts(ward.read("locum", channel))).containsExactly("Fire drill", "Over");
+  }
+
+  @Test
+  void repeatsUnderTheSameIdsUndoNothing() {
+    String bed = ward.as("doctor", "new", "Bed 12", "--with=nurse").succeeds().out().strip();
+    String[] requests =
+        Streams.mapWithIndex(
+                Stream.of(
+                    "'op':'withdraw','index':1",
+                    "'op':'tag','patient':'Alice Old','patient_number':'1'",
+                    "'op':'members','add':['locum']"),
+                (fields, i) -> "{%s,'conversation':'%s','id':'%032d'}".formatted(fields, bed, i))
+            .toArray(String[]::new);
+    ward.as("doctor", "send", bed, "50000 units").succeeds();
+    piped(requests);
+    piped(
+        Stream.of(
+                "'op':'send','correct':1,'text':'5000 units'",
+                "'op':'tag'",
+                "'op':'members','remove':['locum']")
+            .map(fields -> "{%s,'conversation':'%s'}".formatted(fields, bed))
+            .toArray(String[]::new));
+    JsonNode before = ward.as("doctor", "status", bed, "--json").succeeds().line().required("hash");
+
+    assertThat(piped(requests).lines()).hasSize(3).allMatch(it -> it.contains("\"saved\""));
+    assertThat(ward.as("doctor", "status", bed, "--json").succeeds().line().get("hash"))
+        .isEqualTo(before);
   }
 
   private static String piped(String... requests) {

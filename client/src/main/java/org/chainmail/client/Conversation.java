@@ -180,10 +180,16 @@ public final class Conversation
    */
   public Send changeMembers(
       List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied) {
+    return changeMembers(removed, added, rightsAreCopied, SendId.random());
+  }
+
+  /** The same. A repeat under the same id changes nothing more. */
+  public Send changeMembers(
+      List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied, SendId under) {
     Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));
     Seats.requireValid(change);
     return issue(
-        SendId.random(),
+        under,
         (core, send, watcher) ->
             core.changeMembers(
                 change.removed(),
@@ -211,7 +217,12 @@ public final class Conversation
 
   /** For an admin: says which patient the whole conversation is about, if any. */
   public Send tag(Optional<Patient> patient) {
-    return issue(SendId.random(), (core, send, watcher) -> core.tag(patient, send, watcher));
+    return tag(patient, SendId.random());
+  }
+
+  /** The same. A repeat under the same id changes nothing more. */
+  public Send tag(Optional<Patient> patient, SendId under) {
+    return issue(under, (core, send, watcher) -> core.tag(patient, send, watcher));
   }
 
   /** For the records keeper: places or lifts a legal hold, under which nothing can be erased. */

@@ -189,6 +189,11 @@ public final class Device implements AutoCloseable {
             core.chatWith(colleague, result.from(id -> conversation(id).requiring(alone))));
   }
 
+  /** The message that an id names. Empty if it is unused, or that was dismissed or erased. */
+  public CompletableFuture<Optional<Payload>> sentUnder(SendId send) {
+    return thread.call(core -> core.sentUnder(send));
+  }
+
   /**
    * Completes as soon as the founding is queued, which needs one connection in the device's life.
    * Messages to the send's conversation then travel with it. Fails if every shard is closed.

@@ -31,6 +31,22 @@ public final class NoticeBoards {
     return thread.call(core -> core.boards().post(board, id, text));
   }
 
+  /** The boards to which this device has already been asked to post under an id. */
+  public CompletableFuture<List<Board>> postedTo(SendId id) {
+    return thread.call(core -> core.boards().postedTo(id));
+  }
+
+  /** None for a new board. It fails if the board may have one that this device cannot post to. */
+  public CompletableFuture<List<Summary>> channelsOf(Board board) {
+    return thread.call(
+        core -> {
+          core.boards().requireNoneLocked(board);
+          return core.boards().own().containsKey(board)
+              ? core.boards().channelsOf(board)
+              : List.of();
+        });
+  }
+
   /** The newest first. {@link Boards#idIn} gives the id of each. */
   public CompletableFuture<List<Message>> recent(Board board) {
     return thread.call(core -> core.boards().recent(board));

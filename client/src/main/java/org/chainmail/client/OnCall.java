@@ -1,10 +1,12 @@
 package org.chainmail.client;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
@@ -86,6 +88,26 @@ public final class OnCall {
     Map<UserId, String> called = new LinkedHashMap<>();
     roles.forEach(it -> called.put(it.role(), it.name()));
     return thread.perform(core -> core.teamCalls().start(id, called, words));
+  }
+
+  /**
+   * The same without the relay. False unless the device remembers this call, to roles of these
+   * names.
+   */
+  public CompletableFuture<Boolean> repeatTeamCall(SendId id, List<String> names, Content words) {
+    Set<String> named = new HashSet<>(names);
+    return thread.call(
+        core -> {
+          Map<UserId, String> called = new LinkedHashMap<>();
+          core.teamCalls()
+              .find(id)
+              .ifPresent(call -> call.legs().forEach(it -> called.put(it.role(), it.name())));
+          boolean isRepeat = !called.isEmpty() && named.equals(new HashSet<>(called.values()));
+          if (isRepeat) {
+            core.teamCalls().start(id, called, words);
+          }
+          return isRepeat;
+        });
   }
 
   /** Who is coming, for one of the last ten team calls that this device made. */

@@ -37,6 +37,7 @@ public enum Refusal {
   NO_LONGER_PRIVATE("it was for one colleague, and this is no longer a chat with them alone"),
   ROLE_ENDED("the role has been ended, so nobody is on call for it"),
   NOTICES_ONLY("a channel of notices takes nothing but notices, and keeps its title"),
+  ID_USED("another copy of this device had used its id for another message"),
   SIGNED_IN_ELSEWHERE(
       "you have since written here from another shared PC. Lock and unlock this one");
 

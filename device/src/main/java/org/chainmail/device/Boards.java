@@ -1,13 +1,17 @@
 package org.chainmail.device;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
@@ -23,9 +27,12 @@ import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.Titles;
+import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -42,11 +49,14 @@ public final class Boards {
   private static final String EXTENSION = "notice";
 
   private static final int ENTRIES_SEARCHED = 256;
+  private static final int TRIES_RECALLED = 16;
 
   private final DeviceCore device;
+  private final DeviceParts parts;
   private final UserId self;
 
-  Boards(DeviceCore device) {
+  Boards(DeviceCore device, DeviceParts parts) {
+    this.parts = parts;
     this.device = device;
     self = device.signer().certificate().subject();
   }
@@ -89,7 +99,27 @@ public final class Boards {
             .ifPresent(board -> boards.computeIfAbsent(board, _ -> new ArrayList<>()).add(each));
       }
     }
+    boards
+        .values()
+        .forEach(it -> it.sort(Comparator.comparingInt(each -> Board.channelIn(each.title()))));
     return boards;
+  }
+
+  /** Only its title makes a conversation a channel, so one that cannot be read here may be any. */
+  public void requireNoneLocked(Board board) {
+    int shortest = Payload.utf8(board.titleOf(1)).length;
+    for (Summary each : device.conversations()) {
+      if (each.title().isEmpty()
+          && each.isAdmin(self)
+          && each.successor().isEmpty()
+          && Titles.mayBeLockedWith(
+              bytes -> bytes >= shortest && bytes <= shortest + 2,
+              parts.conversations.get(each.id()).state)) {
+        throw new MalformedException(
+            "nothing was done, because this device lacks the key to %s, which may be one of that audience's channels. Try again once one of its members has been online"
+                .formatted(each.id()));
+      }
+    }
   }
 
   /** Gives a send for each channel. A repeat under the same id posts only where it was refused. */
@@ -98,27 +128,52 @@ public final class Boards {
       throw new MalformedException("a notice needs some words");
     }
     Payload notice = Content.of(text).with(Extension.of(EXTENSION, id.bytes())).toPayload();
-    List<SendId> sends = new ArrayList<>();
+    Map<SendId, ConversationCore> sends = new LinkedHashMap<>();
     for (Summary channel : channelsOf(board)) {
-      ConversationCore conversation = device.conversation(channel.id());
-      SendId send =
-          SendId.startOf(
-              Hash.digest(
-                      conversation
-                          .history()
-                          .parts()
-                          .getFirst()
-                          .write(id.write(new Encoder()))
-                          .toBytes())
-                  .bytes());
-      while (device.outcome(send).orElse(null) instanceof Outcome.Refused) {
-        conversation.dismiss(send);
-        send = send.next();
+      SendId send = sendIn(channel, id);
+      if (new Repeats(parts.store).isTakenByAnother(send, notice)) {
+        throw new MalformedException(Repeats.ID_USED);
       }
-      sends.add(
-          conversation.send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE));
+      sends.put(send, device.conversation(channel.id()));
     }
-    return sends;
+    sends.forEach(
+        (send, channel) -> {
+          tries(channel.id(), id).takeWhile(it -> !it.equals(send)).forEach(channel::dismiss);
+          channel.send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
+        });
+    return List.copyOf(sends.keySet());
+  }
+
+  /** The boards to which this device has already been asked to post under an id. */
+  public List<Board> postedTo(SendId id) {
+    return own().entrySet().stream()
+        .filter(
+            board ->
+                board.getValue().stream()
+                    .anyMatch(it -> device.outcome(sendIn(it, id)).isPresent()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The first try that is not refused. A copy of the store knows only of the one that landed. */
+  private SendId sendIn(Summary channel, SendId id) {
+    return tries(channel.id(), id)
+        .limit(TRIES_RECALLED)
+        .filter(it -> device.outcome(it).orElse(null) instanceof Outcome.Saved)
+        .findFirst()
+        .or(
+            () ->
+                tries(channel.id(), id)
+                    .filter(it -> !(device.outcome(it).orElse(null) instanceof Outcome.Refused))
+                    .findFirst())
+        .orElseThrow();
+  }
+
+  private Stream<SendId> tries(ConversationId channel, SendId id) {
+    ConversationId first = device.conversation(channel).history().parts().getFirst();
+    return Stream.iterate(
+        SendId.startOf(Hash.digest(first.write(id.write(new Encoder())).toBytes()).bytes()),
+        SendId::next);
   }
 
   /** The newest first. */
@@ -148,21 +203,53 @@ public final class Boards {
       count(rest, id, sum.plus(new NoticeCount(readers.size(), readers.size(), 0, 0)), result);
       return;
     }
+    Set<UserId> later = new HashSet<>();
+    Callback<Map<UserId, ReadMark>> then =
+        result.after(
+            marks -> count(rest, id, sum.plus(tally(notice, readers, marks, later)), result));
+    addLaterAnswers(
+        notice.conversation(),
+        notice.index(),
+        later,
+        result.after(_ -> device.conversation(notice.conversation()).readMarks().fetchAll(then)));
+  }
+
+  /**
+   * Adds those who have acknowledged a notice in a later part. That covers none which came back
+   * only after the ward had gone on, since they may not have seen it.
+   */
+  private void addLaterAnswers(
+      ConversationId part, long index, Set<UserId> readers, Callback<Done> result) {
+    Seam seam =
+        parts
+            .wardParts
+            .successorOf(part)
+            .map(parts.conversations::view)
+            .flatMap(next -> Seam.before(next, parts.store))
+            .orElse(null);
+    if (seam == null || index > seam.lastAgreed()) {
+      result.accept(Done.DONE);
+      return;
+    }
+    ConversationId next = seam.successor().id();
     device
-        .conversation(notice.conversation())
+        .conversation(next)
         .readMarks()
         .fetchAll(
             result.after(
-                marks -> count(rest, id, sum.plus(tally(notice, readers, marks)), result)));
+                marks -> {
+                  readers.addAll(Maps.filterValues(marks, it -> it.acknowledged() > 0).keySet());
+                  addLaterAnswers(next, 0, readers, result);
+                }));
   }
 
   private static NoticeCount tally(
-      Message notice, List<UserId> readers, Map<UserId, ReadMark> marks) {
+      Message notice, List<UserId> readers, Map<UserId, ReadMark> marks, Set<UserId> later) {
     int read = 0;
     int acknowledged = 0;
     for (UserId reader : readers) {
       ReadMark mark = marks.getOrDefault(reader, ReadMark.NONE);
-      boolean answered = mark.acknowledged() > notice.index();
+      boolean answered = mark.acknowledged() > notice.index() || later.contains(reader);
       acknowledged += answered ? 1 : 0;
       read += answered || mark.seen().contains(notice.index()) ? 1 : 0;
     }
@@ -178,7 +265,16 @@ public final class Boards {
     }
     channel
         .readMarks()
-        .shareWith(new ReadMark(Spans.NONE, 0, 0, index + 1), result.from(_ -> Done.DONE));
+        .shareWith(
+            new ReadMark(Spans.NONE, 0, 0, index + 1), result.from(_ -> acknowledgeBefore(part)));
+  }
+
+  /** For what this device shows. Those who count go by the mark in the later part. */
+  private Done acknowledgeBefore(ConversationId part) {
+    for (Seam seam : Seam.allBefore(parts.conversations.get(part).state.view(), parts.store)) {
+      parts.readMarks(seam.old().id()).add(new ReadMark(Spans.NONE, 0, 0, seam.lastAgreed() + 1));
+    }
+    return Done.DONE;
   }
 
   public static List<UserId> readersOf(Summary channel) {
@@ -187,9 +283,25 @@ public final class Boards {
         .toList();
   }
 
-  private List<Summary> channelsOf(Board board) {
-    return Optional.ofNullable(own().get(board))
-        .orElseThrow(() -> new MalformedException("you may not post notices to that audience"));
+  /** Fails unless this user can post to every one, since a notice must not miss some in silence. */
+  public List<Summary> channelsOf(Board board) {
+    List<Summary> own = own().get(board);
+    if (own == null) {
+      throw new MalformedException("you may not post notices to that audience");
+    }
+    requireNoneLocked(board);
+    int last =
+        device.conversations().stream()
+            .map(Summary::title)
+            .filter(title -> Board.inTitle(title).equals(Optional.of(board)))
+            .mapToInt(Board::channelIn)
+            .max()
+            .orElse(0);
+    if (own.stream().map(it -> Board.channelIn(it.title())).distinct().count() < last) {
+      throw new MalformedException(
+          "nothing was done, because you are a sender in only some of that audience's channels. Have another sender seat it again");
+    }
+    return own;
   }
 
   private Map<SendId, Message> noticesIn(Summary channel) {

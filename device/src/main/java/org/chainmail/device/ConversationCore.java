@@ -48,6 +48,7 @@ import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Changes;
 import org.chainmail.device.sending.ComingTitles;
+import org.chainmail.device.sending.Repeats;
 import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
@@ -166,6 +167,8 @@ public final class ConversationCore {
     SendId send = options.id().orElseGet(() -> SendId.random(steps.secrets()));
     if (!isRepeat) {
       Boards.requireFit(post, conversation.state);
+    } else if (isMisused(send, post, watcher)) {
+      return send;
     }
     conversation.outbox().enqueue(send, post, conditionsFor(post), options.expiry(), watcher);
     return send;
@@ -322,7 +325,18 @@ public final class ConversationCore {
         required.stream()
             .filter(it -> it instanceof Condition.Titled || it instanceof Condition.About)
             .toList();
-    active().outbox().enqueue(send, intent, ofTitle, SendOptions.DEFAULT.expiry(), watcher);
+    if (!isMisused(send, intent, watcher)) {
+      holding(send).outbox().enqueue(send, intent, ofTitle, SendOptions.DEFAULT.expiry(), watcher);
+    }
+  }
+
+  /** The first request's outcome must not be given as that of another. */
+  private boolean isMisused(SendId send, Outgoing.Intent intent, SendWatcher watcher) {
+    boolean misused = new Repeats(parts.store).isTakenByAnother(send, intent);
+    if (misused) {
+      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(Repeats.ID_USED)));
+    }
+    return misused;
   }
 
   public void cancel(SendId send) {
@@ -332,7 +346,7 @@ public final class ConversationCore {
   /** This device's messages that are not known to be saved, oldest first. */
   public List<Unsent> unsent() {
     List<Unsent> unsent = new ArrayList<>();
-    for (Outgoing send : open()) {
+    for (Outgoing send : open(parts.store::setbacks)) {
       if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
         boolean stopping = send.stopReason() != null && send.isPending();
         unsent.add(
@@ -350,13 +364,15 @@ public final class ConversationCore {
 
   /** The same for all else that it has queued. */
   public List<UnsentChange> unsentChanges() {
-    return open().stream().flatMap(send -> Changes.unsent(send).stream()).toList();
+    return open(parts.store::unusualSetbacks).stream()
+        .flatMap(send -> Changes.unsent(send).stream())
+        .toList();
   }
 
-  private List<Outgoing> open() {
+  private List<Outgoing> open(Function<ConversationId, List<Outgoing>> setbacks) {
     List<Outgoing> open = new ArrayList<>();
     for (ConversationId each : Iterables.concat(parts.wardParts.before(id), line())) {
-      open.addAll(parts.store.setbacks(each));
+      open.addAll(setbacks.apply(each));
       open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
     }
     return open;
@@ -366,7 +382,7 @@ public final class ConversationCore {
   public List<Overruled> overruled() {
     List<Overruled> overruled = new ArrayList<>();
     for (ConversationId part : history().parts()) {
-      for (Outgoing send : parts.store.setbacks(part)) {
+      for (Outgoing send : parts.store.unusualSetbacks(part)) {
         if (send.stopReason() != null && send.outcome() instanceof Outcome.Saved saved) {
           overruled.add(
               new Overruled(send.id(), send.stopReason(), part, saved.index(), saved.hash()));
@@ -386,7 +402,9 @@ public final class ConversationCore {
     if (stored != null && hasFailed(stored)) {
       parts.store.put(stored.dismissed());
       Notices.dismiss(parts.store, Changes.noticeOf(stored));
-      parts.conversations.get(stored.conversation()).outbox().endWarningIfAllAreKnown();
+      if (stored.isUnknown()) {
+        parts.conversations.get(stored.conversation()).outbox().endWarningIfAllAreKnown();
+      }
       active().state.markChanged();
     } else if (stored != null && stored.isOverruled()) {
       parts.store.put(stored.stoppedFor(null));

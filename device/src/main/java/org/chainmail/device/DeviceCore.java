@@ -11,6 +11,7 @@ import org.chainmail.client.DeviceTime;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
@@ -32,6 +33,7 @@ import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
+import org.chainmail.device.sending.Repeats;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.wards.OnCallRoles;
@@ -63,9 +65,11 @@ public final class DeviceCore {
   private static final String APPLICATION_NOTES = "app/";
 
   private final DeviceParts parts;
+  final WaitingCalls waitingCalls;
 
   public DeviceCore(Setup setup, Host host) {
     parts = new DeviceParts(setup, host);
+    waitingCalls = new WaitingCalls(this, parts);
   }
 
   /**
@@ -92,7 +96,7 @@ public final class DeviceCore {
    * First of all. It takes up what the store shows to be unfinished, and dials at {@link #resume}.
    */
   public void start() {
-    parts.start();
+    parts.start(waitingCalls::takeUp);
   }
 
   public void resume() {
@@ -327,6 +331,11 @@ public final class DeviceCore {
     return Optional.ofNullable(parts.store.outgoing(send)).map(Outgoing::outcome);
   }
 
+  /** Empty if the id is unused, or its message has been dismissed or erased. */
+  public Optional<Payload> sentUnder(SendId send) {
+    return new Repeats(parts.store).sentUnder(send);
+  }
+
   public Audit audit() {
     return new Audit(parts.setup.trust(), parts.revocations.snapshot());
   }
@@ -431,7 +440,7 @@ public final class DeviceCore {
   }
 
   public Boards boards() {
-    return new Boards(this);
+    return new Boards(this, parts);
   }
 
   public TeamCalls teamCalls() {

@@ -41,6 +41,7 @@ import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.link.Requests;
+import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.NotedTitles;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
@@ -235,7 +236,7 @@ final class DeviceParts {
                     () -> listeners.tell(DeviceListener::onPeopleChanged)));
   }
 
-  void start() {
+  void start(Runnable takeUpCalls) {
     succession.load();
     nodes.load();
     clock.load();
@@ -252,8 +253,11 @@ final class DeviceParts {
     spareKeys.start();
 
     NotedTitles.moveIntoSends(store);
-    OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees);
+    OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees, takeUpCalls);
     others.adoptSendsLeft();
+    if (CopiedStore.isBehind(store)) {
+      readiness.whenCaughtUp(() -> CopiedStore.setBehind(false, store));
+    }
     background.start();
     store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
     listeners.held.load().forEach(conversations::review);

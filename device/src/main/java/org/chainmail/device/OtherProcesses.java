@@ -4,6 +4,7 @@ import java.util.List;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.ConversationId;
@@ -16,9 +17,15 @@ final class OtherProcesses {
   private final DeviceStore store;
   private final ActiveConversations conversations;
   private final KnownDecrees decrees;
+  private final Runnable takeUpCalls;
 
   OtherProcesses(
-      Steps steps, DeviceStore store, ActiveConversations conversations, KnownDecrees decrees) {
+      Steps steps,
+      DeviceStore store,
+      ActiveConversations conversations,
+      KnownDecrees decrees,
+      Runnable takeUpCalls) {
+    this.takeUpCalls = takeUpCalls;
     this.steps = steps;
     this.store = store;
     this.conversations = conversations;
@@ -27,6 +34,10 @@ final class OtherProcesses {
 
   void adoptSendsLeft() {
     boolean copied = store.claimIfCopied();
+    if (copied) {
+      CopiedStore.setBehind(true, store);
+    }
+    takeUpCalls.run();
     for (ConversationId id : store.withPendingSends()) {
       Outbox outbox = conversations.review(id).outbox();
       outbox.adopt();
@@ -51,6 +62,7 @@ final class OtherProcesses {
     }
     changed.forEach(id -> conversations.review(id).state.onChangedElsewhere());
     store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
+    takeUpCalls.run();
     steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
   }
 }

@@ -7,22 +7,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
-import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.device.content.RecentMessages;
-import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.SendWatcher;
-import org.chainmail.protocol.ConversationId;
+import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -37,9 +33,6 @@ public final class TeamCalls {
   public static final int MOST_ROLES = 20;
   private static final String NOTE = "team-calls";
   private static final int KEPT = 10;
-
-  /** After this long, a call that is still not queued never will be. */
-  private static final long STARTING_MILLIS = 120_000;
 
   private record Callee(UserId role, String name, String failure) {}
 
@@ -91,39 +84,42 @@ public final class TeamCalls {
             roles.entrySet().stream()
                 .map(it -> new Callee(it.getKey(), it.getValue(), ""))
                 .toList());
+    requireUnused(call, payload);
     save(
         Stream.concat(Stream.of(call), stored().stream().filter(it -> !it.id.equals(id)))
             .limit(KEPT)
             .toList());
     for (Callee callee : call.callees) {
-      if (parts.store.outgoing(call.sendTo(callee.role)) == null) {
-        device
-            .roles()
-            .writeTo(
-                callee.role,
-                Callback.of(
-                    thread ->
-                        parts
-                            .steps
-                            .task(() -> send(call, callee.role, thread, payload))
-                            .inNextStep(),
-                    why -> parts.steps.task(() -> onFailed(id, callee.role, why)).inNextStep()));
+      SendId send = call.sendTo(callee.role);
+      if (parts.store.outgoing(send) == null && device.waitingCalls.find(send).isEmpty()) {
+        device.dismissNotice(WaitingCalls.noticeOf(send));
+        device.waitingCalls.add(
+            new WaitingCalls.Call(
+                send, id, callee.role, callee.name, parts.steps.wallMillis(), payload));
       }
     }
   }
 
-  private void send(Kept call, UserId role, ConversationId thread, Payload payload) {
-    if (now() - call.atMillis <= STARTING_MILLIS) {
-      device
-          .conversation(thread)
-          .send(payload, SendOptions.DEFAULT.withId(call.sendTo(role)), SendWatcher.NONE);
+  private void requireUnused(Kept call, Payload words) {
+    boolean isUsed =
+        Stream.concat(Stream.of(call), stored().stream().filter(it -> it.id.equals(call.id)))
+            .flatMap(it -> it.callees.stream())
+            .map(callee -> call.sendTo(callee.role))
+            .anyMatch(
+                send ->
+                    new Repeats(parts.store).isTakenByAnother(send, words)
+                        || device
+                            .waitingCalls
+                            .find(send)
+                            .filter(it -> !it.words().equals(words))
+                            .isPresent());
+    if (isUsed) {
+      throw new MalformedException(Repeats.ID_USED);
     }
   }
 
-  private void onFailed(SendId id, UserId role, ChainmailException why) {
-    UnaryOperator<Callee> failed =
-        it ->
-            it.role.equals(role) ? new Callee(role, it.name, String.valueOf(why.getMessage())) : it;
+  void onFailed(SendId id, UserId role, String why) {
+    UnaryOperator<Callee> failed = it -> it.role.equals(role) ? new Callee(role, it.name, why) : it;
     save(
         stored().stream()
             .map(
@@ -199,8 +195,8 @@ public final class TeamCalls {
           .map(_ -> "this device cannot tell whether it went");
     }
     return callee.failure.isEmpty()
-        ? Optional.of("there was no connection in time")
-            .filter(_ -> now() - call.atMillis > STARTING_MILLIS)
+        ? Optional.of(WaitingCalls.TOO_LATE)
+            .filter(_ -> now() - call.atMillis > WaitingCalls.LIFE.toMillis())
         : Optional.of(callee.failure);
   }
 

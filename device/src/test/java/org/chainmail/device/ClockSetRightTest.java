@@ -4,12 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendOptions;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockSetRightTest {
   private final TestWard ward = new TestWard(1);
   private final TestDevice doctor = ward.enrol("doctor");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSendGainsNoTimeWhenAFastClockIsSetRight(boolean restarts) {
+    ConversationId id = ward.found(doctor);
+    doctor.cutOff();
+    doctor.clockAhead = Duration.ofHours(1);
+    var send = doctor.send(id, "give dose", SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(10)));
+
+    doctor.clockAhead = Duration.ZERO;
+    if (restarts) {
+      doctor.open();
+    }
+    ward.pass(Duration.ofSeconds(45));
+    doctor.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
 
   @Test
   void aSlowClockThatIsSetRightWhileTheAuthorityIsAwayLosesItsCorrection() {

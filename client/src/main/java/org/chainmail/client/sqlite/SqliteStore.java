@@ -35,6 +35,7 @@ public final class SqliteStore implements DeviceStore {
   private static final int PENDING = 0;
   private static final int SAVED = 1;
   private static final int SETBACK = 2;
+  private static final int REFUSED_MESSAGE = 3;
 
   private static final String LABEL_SECRET = "label secret";
 
@@ -205,7 +206,8 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void put(Outgoing send) {
-    int state = send.isPending() ? PENDING : send.isSetback() ? SETBACK : SAVED;
+    int setback = send.isRefusedMessage() ? REFUSED_MESSAGE : SETBACK;
+    int state = send.isPending() ? PENDING : send.isSetback() ? setback : SAVED;
     byte[] id = send.id().bytes();
     db().run(
             """
@@ -271,7 +273,20 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<Outgoing> setbacks(ConversationId id) {
-    return sends(SETBACK, id, Integer.MAX_VALUE);
+    return db().all(
+            "SELECT id, value FROM sends WHERE state IN (?, ?) AND conversation = ? ORDER BY number",
+            this::outgoing,
+            SETBACK,
+            REFUSED_MESSAGE,
+            id.encode());
+  }
+
+  @Override
+  public List<Outgoing> unusualSetbacks(ConversationId id) {
+    List<Outgoing> found = sends(SETBACK, id, Integer.MAX_VALUE);
+    // Up to release 0.5.0, refused messages had this state too.
+    found.stream().filter(Outgoing::isRefusedMessage).forEach(this::put);
+    return found.stream().filter(it -> !it.isRefusedMessage()).toList();
   }
 
   private List<Outgoing> sends(int state, ConversationId id, int limit) {

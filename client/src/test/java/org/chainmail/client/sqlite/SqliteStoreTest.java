@@ -21,6 +21,9 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.Keyring;
@@ -93,6 +96,44 @@ class SqliteStoreTest {
       assertThat(db.first("PRAGMA journal_mode", row -> row.getString(1))).contains("wal");
       assertThat(db.number("PRAGMA synchronous")).as("FULL").isEqualTo(2);
       assertThat(db.number("PRAGMA fullfsync")).isOne();
+    }
+  }
+
+  @Test
+  void aSendKeepsItsConditions() throws IOException {
+    UserId ann = new UserId("ann");
+    Outgoing send =
+        send("insulin", 1)
+            .requiring(
+                List.of(
+                    new Condition.Titled("Bed 9"),
+                    new Condition.About(Optional.of(new Patient("Jane Doe", "4711"))),
+                    new Condition.About(Optional.empty()),
+                    new Condition.ChatWith(ann),
+                    new Condition.OnCall(new UserId("@icu")),
+                    new Condition.Stands(new Place(ward, 3), Hash.ZERO, List.of(SendId.random()))));
+    try (SqliteStore store = open()) {
+      store.put(send);
+
+      assertThat(store.outgoing(send.id())).isEqualTo(send);
+    }
+  }
+
+  @Test
+  void refusedMessagesAreReadOnceAtMostInLookingForOtherSetbacks() throws IOException {
+    Outgoing refused = send("old", 1).settled(new Outcome.Refused(Refusal.EXPIRED));
+    Outgoing unknown = send("new", 2).settled(Outcome.UNKNOWN);
+    try (SqliteStore store = open();
+        SqliteConnection db = Schema.open(folder.resolve("device.db"))) {
+      store.put(refused);
+      store.put(unknown);
+      db.run("UPDATE sends SET state = 2"); // As release 0.5.0 left them.
+      assertThat(store.unusualSetbacks(ward)).containsExactly(unknown);
+      assertThat(store.setbacks(ward)).containsExactly(refused, unknown);
+
+      db.run("UPDATE sends SET value = x'00' WHERE id = ?", refused.id().bytes());
+
+      assertThat(store.unusualSetbacks(ward)).containsExactly(unknown);
     }
   }
 

@@ -54,6 +54,11 @@ public final class Sealing {
     return sealed.length > UNTITLED_BYTES && sealed.length != UNTITLED_BYTES + Hash.BYTES;
   }
 
+  /** The length of the title in the box of a first founding that names its maker. */
+  public static int titleBytes(byte[] sealed) {
+    return sealed.length - UNTITLED_BYTES - Hash.BYTES;
+  }
+
   /** Whether a successor's box is as long as one with earlier keys and no title. */
   public static boolean mayHoldOnlyKeys(byte[] sealed) {
     return (sealed.length - UNTITLED_BYTES) % Hash.BYTES == 0;

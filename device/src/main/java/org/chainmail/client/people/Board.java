@@ -17,18 +17,26 @@ public record Board(String audience, String tag) {
 
   private static final String OPENING = "Notices: ";
   private static final Pattern TITLE =
-      Pattern.compile(OPENING + "(.+) \\([0-9]+, ([0-9a-f]{8})\\)");
+      Pattern.compile(OPENING + "(.+) \\(([0-9]{1,4}), ([0-9a-f]{8})\\)");
 
   public static Board named(String audience, SendId fresh) {
     return new Board(audience, fresh.toString().substring(0, 8));
   }
 
   public static Optional<Board> inTitle(String title) {
+    return partsOf(title).map(parts -> new Board(parts.group(1), parts.group(3)));
+  }
+
+  /** For the title of a channel. The first is 1. */
+  public static int channelIn(String title) {
+    return Integer.parseInt(partsOf(title).orElseThrow().group(2));
+  }
+
+  private static Optional<Matcher> partsOf(String title) {
     return Optional.of(title)
         .filter(it -> it.startsWith(OPENING))
         .map(TITLE::matcher)
-        .filter(Matcher::matches)
-        .map(parts -> new Board(parts.group(1), parts.group(2)));
+        .filter(Matcher::matches);
   }
 
   public String titleOf(int channel) {

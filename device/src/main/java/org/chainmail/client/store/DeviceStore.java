@@ -115,6 +115,11 @@ public interface DeviceStore extends AutoCloseable {
   /** Those that {@linkplain Outgoing#isSetback ended otherwise than was meant}, in order. */
   List<Outgoing> setbacks(ConversationId conversation);
 
+  /** The same without refused messages, of which a feed may have too many to read each time. */
+  default List<Outgoing> unusualSetbacks(ConversationId conversation) {
+    return setbacks(conversation).stream().filter(it -> !it.isRefusedMessage()).toList();
+  }
+
   void forget(SendId send);
 
   Set<ConversationId> withPendingSends();

@@ -117,6 +117,11 @@ public record Outgoing(
     return !isEmpty() && (outcome instanceof Outcome.Refused || isUnknown() || isOverruled());
   }
 
+  /** After an outage there can be very many of these. */
+  public boolean isRefusedMessage() {
+    return intent instanceof Post && outcome instanceof Outcome.Refused;
+  }
+
   /** Whether it carries nothing: it only uses up a seq, or has been {@link #dismissed}. */
   public boolean isEmpty() {
     return intent instanceof Change(Control.Voided _);

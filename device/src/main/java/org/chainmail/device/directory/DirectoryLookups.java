@@ -1,5 +1,6 @@
 package org.chainmail.device.directory;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +32,11 @@ import org.chainmail.wire.relay.RelayFrame;
 
 /** Asks the connected node's directory, and believes only what the authority signed. */
 public final class DirectoryLookups {
+  private static final int USERS_IN_A_PAGE = 1024;
+
+  /** Even if each has as many devices as anyone may. */
+  private static final int SURELY_FITTING_USERS = 128;
+
   private final Steps steps;
   private final Requests requests;
   private final Trust trust;
@@ -120,7 +126,31 @@ public final class DirectoryLookups {
 
   /** Brings the revocations up to date, and gives the users' devices, or nothing on a refusal. */
   public Requests.Request lookUp(Set<UserId> users, Consumer<Optional<List<Certificate>>> onReply) {
-    return lookUp(users, false, onReply);
+    return users.size() <= SURELY_FITTING_USERS
+        ? lookUp(users, false, onReply)
+        : lookUpInPages(List.copyOf(users), USERS_IN_A_PAGE, new ArrayList<>(), onReply);
+  }
+
+  /** An answer must fit in a frame, so a page that is refused is halved. */
+  private Requests.Request lookUpInPages(
+      List<UserId> users,
+      int most,
+      List<Certificate> found,
+      Consumer<Optional<List<Certificate>>> onReply) {
+    int count = Math.min(most, users.size());
+    return lookUp(
+        ImmutableSet.copyOf(users.subList(0, count)),
+        false,
+        page -> {
+          page.ifPresent(found::addAll);
+          if (page.isPresent() && count < users.size()) {
+            lookUpInPages(users.subList(count, users.size()), most, found, onReply);
+          } else if (page.isEmpty() && count > SURELY_FITTING_USERS) {
+            lookUpInPages(users, count / 2, found, onReply);
+          } else {
+            onReply.accept(page.map(_ -> found));
+          }
+        });
   }
 
   /** Revoked ones too, if they still open something. Nothing may be wrapped to what this gives. */

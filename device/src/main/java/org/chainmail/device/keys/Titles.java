@@ -1,6 +1,7 @@
 package org.chainmail.device.keys;
 
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Keyring;
@@ -91,6 +92,18 @@ public final class Titles {
   /** Whether this device lacks the key to the title that it has now. */
   public static boolean isLocked(ConversationState state) {
     return isLocked(state.view(), state.store());
+  }
+
+  /** Whether the title is locked, and may have a length in bytes that passes the test. */
+  public static boolean mayBeLockedWith(IntPredicate length, ConversationState state) {
+    View view = state.view();
+    return isLocked(state)
+        && (view.rename().isPresent()
+            || view.origin().predecessor().isPresent()
+            || lockedBox(view, state.store())
+                .map(Sealing::titleBytes)
+                .map(length::test)
+                .orElse(true));
   }
 
   private static boolean isLocked(View view, DeviceStore store) {

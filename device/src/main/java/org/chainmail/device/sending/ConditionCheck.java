@@ -104,12 +104,11 @@ public final class ConditionCheck {
    * send its turn in a crowd, so only those do that could reach the wrong patient or reader.
    */
   private static boolean followsOnlyVerifiedHeads(Outgoing send) {
-    return send.intent() instanceof Outgoing.Retitle
-        || send.conditions().stream()
-            .anyMatch(
-                it ->
-                    it instanceof Condition.ChatWith
-                        || (it instanceof Condition.About && !it.equals(NO_PATIENT)));
+    return send.conditions().stream()
+        .anyMatch(
+            it ->
+                it instanceof Condition.ChatWith
+                    || (it instanceof Condition.About && !it.equals(NO_PATIENT)));
   }
 
   private Verdict enforce(Outgoing send) {

@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.link.Liveness;
@@ -27,6 +28,11 @@ final class Flight {
   /** About 10 KB, which is little enough to send again on a guess. */
   private static final int FEW_WRAPS = 64;
 
+  /** A run of several messages that fails after this long, or this often, is tried in halves. */
+  private static final long SLOW_TRY_MILLIS = 1000;
+
+  private static final int TRIES_AT_ONE_LENGTH = 4;
+
   final Run run;
   private final ConversationState state;
   private final Task task;
@@ -48,6 +54,7 @@ final class Flight {
   private int setbacks;
   private boolean unanswered;
   private boolean unprompted;
+  private boolean givenUp;
 
   /**
    * What broke the run is nearly always pushed at about the same time. Asking for it too would
@@ -109,6 +116,20 @@ final class Flight {
   /** Whether it has yet to leave for the first time. */
   boolean isHeld() {
     return signed == null;
+  }
+
+  /** In favour of a shorter run. That has the same first seq, so only one of them can land. */
+  boolean isGivenUp() {
+    return givenUp;
+  }
+
+  private boolean isTooLong() {
+    return transmissions > 0
+        && run.sends.size() > 1
+        && run.sends.getLast().intent() instanceof Outgoing.Post
+        && run.bytes() > RunSize.LEAST_BYTES + Sealer.MESSAGE_OVERHEAD_BYTES
+        && (transmissions >= TRIES_AT_ONE_LENGTH
+            || state.steps().nowMillis() - sentAtMillis > SLOW_TRY_MILLIS);
   }
 
   private boolean hasJustLost() {
@@ -255,8 +276,17 @@ final class Flight {
         && run.sends.getLast().expiresAtMillis() < state.steps().wallMillis();
   }
 
+  void onLanded() {
+    onAnswer();
+    long tookMillis = state.steps().nowMillis() - sentAtMillis;
+    if (run.firstForItsSeq
+        && tookMillis < (transmissions == 1 ? LONGEST_WAIT_MILLIS : SLOW_TRY_MILLIS)) {
+      window.size.onLandedReadily(run.bytes());
+    }
+  }
+
   /** The relay answered, by an offer or by delivering the run. */
-  void onAnswer() {
+  private void onAnswer() {
     if (transmissions == 1 && run.firstForItsSeq) {
       state.relay().liveness().onAnswer(state.steps().nowMillis() - sentAtMillis);
     }
@@ -288,6 +318,11 @@ final class Flight {
   }
 
   private void transmit(Head previous, boolean beforeOffer) {
+    if (isTooLong()) {
+      window.size.onTooLong(run.bytes());
+      givenUp = true;
+      return;
+    }
     if ((signed == null || !previous.equals(signedAfter)) && !conditions.maySign(run, previous)) {
       await(previous);
       return;

@@ -14,10 +14,16 @@ import org.chainmail.device.step.Task;
 
 /** Stops the sends that may no longer go: expired, overtaken, rejected or copied. */
 final class Lapses {
+  /** The two clocks are not read at the same instant. */
+  private static final long JITTER_MILLIS = 1000;
+
   private final ConversationState state;
   private final Task task;
   private final SendOutcomes outcomes;
   private long nextExpiryMillis = Long.MAX_VALUE;
+
+  /** The same by the monotonic clock, which nobody can set back, but which may stop in sleep. */
+  private long nextMonotonicMillis = Long.MAX_VALUE;
 
   Lapses(ConversationState state, Task task, SendOutcomes outcomes) {
     this.state = state;
@@ -27,30 +33,46 @@ final class Lapses {
 
   void expectIn(Duration expiry) {
     nextExpiryMillis = Math.min(nextExpiryMillis, state.steps().wallMillis() + expiry.toMillis());
+    nextMonotonicMillis =
+        Math.min(nextMonotonicMillis, state.steps().nowMillis() + expiry.toMillis());
   }
 
   boolean isExpiryDue() {
-    return state.steps().wallMillis() >= nextExpiryMillis;
+    return nextExpiryMillis != Long.MAX_VALUE && untilNextMillis() <= 0;
   }
 
   void wakeAtNextExpiry() {
     if (nextExpiryMillis != Long.MAX_VALUE) {
-      task.in(nextExpiryMillis - state.steps().wallMillis());
+      task.in(untilNextMillis());
     }
+  }
+
+  private long untilNextMillis() {
+    return Math.min(
+        nextExpiryMillis - state.steps().wallMillis(),
+        nextMonotonicMillis - state.steps().nowMillis());
   }
 
   void reset() {
     nextExpiryMillis = Long.MAX_VALUE;
+    nextMonotonicMillis = Long.MAX_VALUE;
+  }
+
+  /** Setting the clock back gains a send no time. */
+  private long leftMillis(Outgoing send) {
+    long setBack = outcomes.clockSetBackMillis(send);
+    long now = state.steps().wallMillis() + (setBack > JITTER_MILLIS ? setBack : 0);
+    return send.expiresAtMillis() - now;
   }
 
   /** True if that changed anything. */
   boolean stopAny(List<Outgoing> sends) {
-    long now = state.steps().wallMillis();
     boolean changed = false;
     boolean displaced =
         Seam.before(state.view(), state.store()).filter(Seam::goesOnElsewhere).isPresent();
-    nextExpiryMillis = Long.MAX_VALUE;
+    reset();
     for (Outgoing send : sends) {
+      long leftMillis = leftMillis(send);
       if (send.intent() instanceof Outgoing.Post post
           && post.strict()
           && (state.view().head().index() > post.seen()
@@ -61,8 +83,8 @@ final class Lapses {
         changed = true;
       } else if (displaced && isPost(send) && outcomes.stop(send, Refusal.RESTORED)) {
         changed = true;
-      } else if (send.stopReason() == null && now < send.expiresAtMillis()) {
-        nextExpiryMillis = Math.min(nextExpiryMillis, send.expiresAtMillis());
+      } else if (send.stopReason() == null && leftMillis > 0) {
+        expectIn(Duration.ofMillis(leftMillis));
       } else if (send.stopReason() == null && outcomes.stop(send, Refusal.EXPIRED)) {
         changed = true;
         if (SendOutcomes.isFounding(send)) {

@@ -27,13 +27,17 @@ final class NewReaders {
   }
 
   void onLaunched(Run run) {
-    opening = run.opens == null ? opening : run;
+    opening = run.opens == null && !run.isShortOfWraps ? opening : run;
   }
 
   void onOwnEntry(StoredEntry stored) {
     Kind kind = stored.entry().header().kind();
     if (kind == Kind.MEMBERS && stored.index() > state.view().head().index() - Limits.BASE_REACH) {
       events.onAdded(Seats.usersAddedBy(Control.of(stored.entry())));
+    }
+    if (kind == Kind.FOUND && opening != null) {
+      events.onAdded(Sets.difference(state.view().access().members().keySet(), opening.keyed));
+      opening = null;
     }
     EpochKey key = opening == null || kind != Kind.EPOCH ? null : opening.opens;
     if (opening != null

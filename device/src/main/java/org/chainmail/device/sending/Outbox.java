@@ -163,8 +163,9 @@ public final class Outbox {
     return sealer != null && sealer.rekeyer.lacksRevocations();
   }
 
+  /** Whether the chain may hold sends of this device that its store does not know to have left. */
   public boolean hasInherited() {
-    return pending().stream().anyMatch(outcomes::isInherited);
+    return pending().stream().anyMatch(outcomes::isInherited) || CopiedStore.isBehind(store);
   }
 
   /** Takes on the sends that an earlier process left. */
@@ -259,7 +260,7 @@ public final class Outbox {
 
   /** Settles the run that has landed, seals the next, and sends whichever is due. */
   private void flush() {
-    if (store.isShared()) {
+    if (store.isShared() || state.view().access().charter().restored().isPresent()) {
       outcomes.collect();
     }
     if (flight != null && state.view().chain().lastSeq(state.device()) >= flight.run.firstSeq()) {
@@ -292,7 +293,8 @@ public final class Outbox {
       }
       if (state.view().standing().isForked()) {
         // One that has left, from here or from a copy, may be on a branch. So it stays pending.
-        outcomes.refuseAll(Refusal.FORKED, send -> !send.exposed() && !outcomes.isInherited(send));
+        outcomes.refuseAll(
+            Refusal.FORKED, send -> !send.exposed() && !outcomes.mayHaveLeftUnnoted(send));
         rest();
         return;
       }
@@ -305,6 +307,10 @@ public final class Outbox {
     }
     if (flight != null) {
       flight.transmitIfDue();
+      if (flight.isGivenUp()) {
+        flight = null;
+        task.soon();
+      }
     }
     stayBusy();
   }
@@ -381,7 +387,7 @@ public final class Outbox {
   /** Some run of this device has taken the seq that this one wanted. */
   private void conclude(Flight ended) {
     flight = null;
-    ended.onAnswer();
+    ended.onLanded();
     window.onEnded(state.id(), steps.nowMillis());
     Run run = ended.run;
     if (!run.victims.isEmpty() && voidLandedAfter(run.baseIndex())) {

@@ -3,9 +3,11 @@ package org.chainmail.device.sending;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import org.chainmail.device.keys.GroupKeys;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
+import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -41,6 +44,9 @@ final class Rekeyer {
   private static final long EPOCH_ENTRIES = 1_000_000;
   private static final int SMALL_MEMBERS = 32;
   private static final long DEVICES_FRESH_MILLIS = 2000;
+
+  /** In one run. They fill over half of a frame. */
+  private static final int MOST_WRAPS = 30_000;
 
   private record Devices(
       Set<UserId> of, List<Certificate> found, long askedAtIndex, long atMillis) {}
@@ -353,10 +359,30 @@ final class Rekeyer {
       return false;
     }
     run.opens = key;
-    run.wraps.addAll(wraps.apply(key));
     run.pushesWraps = !isSmall(run.access());
-    found.stream().map(Certificate::subject).filter(staysIn(run)).forEach(run.keyed::add);
+    carry(run, wraps.apply(key), found, staysIn(run));
     return true;
+  }
+
+  /** Whoever's wraps do not fit in the run is granted the key once that has landed. */
+  private void carry(
+      Run run, List<Wrap> wraps, List<Certificate> found, Predicate<UserId> entitled) {
+    found.stream().map(Certificate::subject).filter(entitled).forEach(run.keyed::add);
+    run.isShortOfWraps = wraps.size() > MOST_WRAPS;
+    if (!run.isShortOfWraps) {
+      run.wraps.addAll(wraps);
+      return;
+    }
+    Map<ByteString, UserId> owners = new HashMap<>();
+    found.forEach(device -> owners.put(Protos.bytes(device.id()), device.subject()));
+    for (Wrap wrap : wraps) {
+      UserId owner = owners.getOrDefault(wrap.getDevice(), state.user());
+      if (run.wraps.size() < MOST_WRAPS || owner.equals(state.user())) {
+        run.wraps.add(wrap);
+      } else {
+        run.keyed.remove(owner);
+      }
+    }
   }
 
   /** The keys of the first and the newest title go with every epoch, one step from a joiner. */
@@ -386,7 +412,7 @@ final class Rekeyer {
     if (!mayWrap()) {
       return false;
     }
-    run.wraps.addAll(wrap(key, found, run.access()::isMember));
+    carry(run, wrap(key, found, run.access()::isMember), found, run.access()::isMember);
     return true;
   }
 

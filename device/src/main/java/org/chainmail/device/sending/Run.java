@@ -37,6 +37,9 @@ final class Run {
 
   private static final int BASE_MARGIN = 2 * Limits.RUN_ENTRIES;
 
+  /** A header, a certificate and a signature. */
+  private static final int ENTRY_OVERHEAD_BYTES = 400;
+
   final List<Entry> entries = new ArrayList<>(1);
   final List<Outgoing> sends = new ArrayList<>(1);
   final List<Wrap> wraps = new ArrayList<>(0);
@@ -47,11 +50,14 @@ final class Run {
   /** The key of the epoch that the run opens, if it does. */
   @Nullable EpochKey opens;
 
-  /** The users to whom the run carries that key. */
+  /** The users to all of whose devices the run carries that key, or a founding's. */
   final Set<UserId> keyed = new HashSet<>(0);
 
   /** Whether so many would fetch that key at once that the relay had better push it. */
   boolean pushesWraps;
+
+  /** Whether it lacks wraps that would not fit in its frame. */
+  boolean isShortOfWraps;
 
   boolean strict;
 
@@ -109,6 +115,11 @@ final class Run {
 
   boolean hasRoomFor(int bytes) {
     return entries.size() < Limits.RUN_ENTRIES && bodyBytes + bytes <= Limits.BODY_BYTES;
+  }
+
+  /** About what its entries take on the wire. */
+  int bytes() {
+    return bodyBytes + entries.size() * ENTRY_OVERHEAD_BYTES;
   }
 
   /** Adds the entry, or gives the rule that it would break. */

@@ -35,6 +35,7 @@ public final class RunWindow {
 
   private final Consumer<ConversationId> wake;
   private final Task timer;
+  final RunSize size = new RunSize();
   private final Map<Integer, Places> byShard = new HashMap<>();
 
   /** Kept here, since a conversation is unloaded between its sends. */

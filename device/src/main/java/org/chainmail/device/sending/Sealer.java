@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the next run from the front of the outbox, on the verified head. */
 final class Sealer {
   /** More than a body adds to its payload. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 768;
+  static final int MESSAGE_OVERHEAD_BYTES = 768;
 
   /** A user who has only just enrolled may be missing from a node's directory for a moment. */
   private static final int LOOKUPS_FOR_A_STRANGER = 3;
@@ -256,6 +256,8 @@ final class Sealer {
           || !(send.intent() instanceof Outgoing.Post post)
           || isAboveLevel(post)
           || !run.hasRoomFor(post.payload().bytes().length + MESSAGE_OVERHEAD_BYTES)
+          || (!run.sends.isEmpty()
+              && run.bytes() + post.payload().bytes().length > services.window().size.bytes())
           || (post.strict() && !run.entries.isEmpty())) {
         return;
       }

@@ -97,6 +97,27 @@ final class SendOutcomes {
     return !tickets.containsKey(send.id()) || !tickets.get(send.id()).getFirst().original;
   }
 
+  /** Whether another copy of the device may have sent it. */
+  boolean mayHaveLeftUnnoted(Outgoing send) {
+    return isInherited(send)
+        || (send.intent() instanceof Outgoing.Post && CopiedStore.isBehind(store));
+  }
+
+  /** How far the device's clock may have been set back since it was written. */
+  long clockSetBackMillis(Outgoing send) {
+    AuthorityClock.Reading now = clock.read();
+    if (!isInherited(send)) {
+      return tickets.get(send.id()).getFirst().clock.settingMillis() - now.settingMillis();
+    }
+    Optional<Long> then = ClockErrors.at(send.id(), store);
+    boolean seemsUnwritten = state.steps().wallMillis() < send.writtenAtMillis();
+    return (seemsUnwritten
+            ? then.or(() -> ClockErrors.atMost(send.id(), store))
+            : then.filter(_ -> now.errorMillis().isPresent()))
+        .map(error -> error - clock.now().errorMillis())
+        .orElse(0L);
+  }
+
   Letter letterOf(Outgoing send, Outgoing.Post post, boolean dateUnchecked) {
     return new Letter(
         send.id(),
@@ -139,8 +160,9 @@ final class SendOutcomes {
       report(send);
       return;
     }
-    ClockErrors.onWriting(reading.errorMillis().stream().boxed().findAny(), store);
     long now = state.steps().wallMillis();
+    ClockErrors.onWriting(
+        reading.errorMillis().stream().boxed().findAny(), now - clock.provenMillis(), store);
     send =
         new Outgoing(
             id,
@@ -168,7 +190,7 @@ final class SendOutcomes {
     if (send.stopReason() != null || !send.isPending()) {
       return false;
     }
-    if (!send.exposed() && !isInherited(send)) {
+    if (!send.exposed() && !mayHaveLeftUnnoted(send)) {
       refuse(send, why);
       return true;
     }
@@ -274,7 +296,7 @@ final class SendOutcomes {
     }
     Outgoing unknown =
         handedBack
-            ? store.setbacks(state.id()).stream()
+            ? store.unusualSetbacks(state.id()).stream()
                 .filter(send -> send.isUnknown() && isCarriedBy(send, entry))
                 .findFirst()
                 .orElse(null)
@@ -296,10 +318,49 @@ final class SendOutcomes {
       onSaved(landed, stored, receipt);
     } else if (kind != Kind.FOUND) {
       ForgottenEntries.add(state, stored.index());
+      recallId(stored, receipt);
     }
   }
 
+  /** A store that was put back from a copy learns from the chain which ids have been used. */
+  private void recallId(StoredEntry stored, Receipt receipt) {
+    SendId id = MessageBody.sendId(stored.entry());
+    if (id == null) {
+      return;
+    }
+    Outgoing known = store.outgoing(id);
+    boolean waitsInLaterPart =
+        known != null
+            && known.isPending()
+            && !known.exposed()
+            && state.isRestored()
+            && state.parts().mayFollow(known.conversation(), state.id());
+    if (known != null && waitsInLaterPart && saysOtherwise(stored, known)) {
+      store.put(known.settled(new Outcome.Refused(Refusal.ID_USED)));
+    } else if (known == null || waitsInLaterPart) {
+      long now = state.steps().wallMillis();
+      Outcome saved = new Outcome.Saved(stored.index(), stored.hash(), receipt);
+      Outgoing.Intent nothing = new Outgoing.Change(new Control.Voided());
+      store.forget(id);
+      store.put(new Outgoing(id, state.id(), nothing, now, now, true, null, saved));
+    }
+  }
+
+  /** Whether the entry has the send's id, but another copy of the device gave it other words. */
+  private boolean saysOtherwise(StoredEntry stored, Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post
+        && !post.bodies().contains(stored.entry().header().bodyHash())
+        && state
+            .open(stored.entry())
+            .filter(it -> !Repeats.isSame(it.payload(), post.payload()))
+            .isPresent();
+  }
+
   private void onSaved(Outgoing send, StoredEntry stored, Receipt receipt) {
+    if (saysOtherwise(stored, send)) {
+      refuse(send, Refusal.ID_USED);
+      return;
+    }
     settle(send, new Outcome.Saved(stored.index(), stored.hash(), receipt));
     if (send.intent() instanceof Outgoing.Post post
         && !(post.payload().type().equals(Payload.TEXT) && post.chunks().isEmpty())) {
@@ -323,7 +384,8 @@ final class SendOutcomes {
             .map(store::outgoing)
             .filter(
                 send ->
-                    send.outcome() instanceof Outcome.Saved saved
+                    !send.isEmpty()
+                        && send.outcome() instanceof Outcome.Saved saved
                         && saved.hash().equals(stored.hash()))
             .isPresent();
   }
@@ -432,7 +494,8 @@ final class SendOutcomes {
     WardsQueue waiting = WardsQueue.from(state);
     Supplier<ForgottenEntries> there = Suppliers.memoize(() -> ForgottenEntries.in(next.state));
     for (Outgoing send : allPending()) {
-      if (isInherited(send)) {
+      if (isInherited(send)
+          || there.get().stored().stream().anyMatch(it -> next.isCarriedBy(send, it.entry()))) {
         moveInherited(next, send, there.get());
       } else {
         moveTo(next, send);
@@ -523,7 +586,7 @@ final class SendOutcomes {
     }
   }
 
-  /** Reports what another process on the same store has settled. */
+  /** Reports what another process on the same store has settled, or an earlier part. */
   void collect() {
     while (!tickets.isEmpty()) {
       Outgoing send = store.outgoing(tickets.entries().iterator().next().getKey());
@@ -587,7 +650,7 @@ final class SendOutcomes {
   }
 
   void endWarningIfAllAreKnown() {
-    if (store.setbacks(state.id()).stream().noneMatch(Outgoing::isUnknown)) {
+    if (store.unusualSetbacks(state.id()).stream().noneMatch(Outgoing::isUnknown)) {
       Notices.dismiss(store, unknownNotice());
     }
   }

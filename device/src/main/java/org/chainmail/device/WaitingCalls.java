@@ -1,0 +1,144 @@
+package org.chainmail.device;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.chainmail.client.Notice;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.text.Legible;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
+
+/**
+ * Calls to roles whose conversations have yet to be found or founded. They are stored like sends,
+ * and whichever process runs next takes them to the outbox.
+ */
+final class WaitingCalls {
+  static final Duration LIFE = SendOptions.DEFAULT.expiry();
+  static final String TOO_LATE = "there was no connection in time";
+
+  /** {@code atMillis} is by the device's clock. */
+  record Call(SendId send, SendId team, UserId role, String name, long atMillis, Payload words) {
+    static Call read(Decoder in) {
+      return new Call(
+          SendId.startOf(in.raw(SendId.BYTES)),
+          SendId.startOf(in.raw(SendId.BYTES)),
+          UserId.read(in),
+          in.name(),
+          in.u64(),
+          Payload.read(in));
+    }
+
+    void write(Encoder out) {
+      words.write(team.write(send.write(out)).name(role.name()).name(name).u64(atMillis));
+    }
+  }
+
+  private static final String NOTE = "waiting-calls";
+
+  private final DeviceCore device;
+  private final DeviceParts parts;
+  private final Set<Call> inHand = new HashSet<>(0);
+
+  WaitingCalls(DeviceCore device, DeviceParts parts) {
+    this.device = device;
+    this.parts = parts;
+  }
+
+  Optional<Call> find(SendId send) {
+    return stored().stream().filter(it -> it.send.equals(send)).findAny();
+  }
+
+  void add(Call call) {
+    save(Stream.concat(stored().stream(), Stream.of(call)).toList());
+    takeUp();
+  }
+
+  /** Those too that another process has left. */
+  void takeUp() {
+    for (Call call : stored()) {
+      if (leftMillis(call) <= 0) {
+        fail(call, TOO_LATE);
+      } else if (inHand.add(call)) {
+        parts.steps.task(this::takeUp).in(leftMillis(call));
+        device
+            .roles()
+            .writeTo(
+                call.role,
+                Callback.of(
+                    thread -> parts.steps.task(() -> queue(call, thread)).inNextStep(),
+                    why ->
+                        parts
+                            .steps
+                            .task(() -> fail(call, String.valueOf(why.getMessage())))
+                            .inNextStep()));
+      }
+    }
+  }
+
+  /** A clock that has been set far back leaves none, since the call's age is then unknown. */
+  private long leftMillis(Call call) {
+    return LIFE.toMillis() - Math.abs(parts.steps.wallMillis() - call.atMillis);
+  }
+
+  private void queue(Call call, ConversationId thread) {
+    Duration left = Duration.ofMillis(leftMillis(call));
+    if (!left.isPositive()) {
+      fail(call, TOO_LATE);
+    } else if (stored().contains(call)) {
+      ConversationCore conversation =
+          device.conversation(thread).requiring(new Condition.OnCall(call.role));
+      try {
+        conversation.send(
+            call.words, SendOptions.DEFAULT.withId(call.send).withExpiry(left), SendWatcher.NONE);
+        conversation.backdate(call.send, LIFE.minus(left));
+        remove(call);
+      } catch (MalformedException e) {
+        fail(call, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /** Whoever made the call may have stopped watching it, and no outbox lists it. */
+  private void fail(Call call, String why) {
+    if (stored().contains(call)) {
+      remove(call);
+      device.teamCalls().onFailed(call.team, call.role, why);
+      String text = "Your call to “%s” was NOT SENT: %s.".formatted(call.name, why);
+      parts.listeners.notice(
+          new Notice(
+              noticeOf(call.send),
+              Notice.Kind.UNSENT,
+              Legible.line(text),
+              parts.steps.wallMillis()));
+    }
+  }
+
+  static String noticeOf(SendId send) {
+    return "call-" + send;
+  }
+
+  private void remove(Call call) {
+    inHand.remove(call);
+    save(stored().stream().filter(it -> !it.equals(call)).toList());
+  }
+
+  private List<Call> stored() {
+    return parts.store.note(NOTE, in -> in.list(Call::read)).orElse(List.of());
+  }
+
+  private void save(List<Call> all) {
+    parts.store.putNote(NOTE, new Encoder().list(all, Call::write).toBytes());
+  }
+}

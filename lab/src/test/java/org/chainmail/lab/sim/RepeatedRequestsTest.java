@@ -1,0 +1,201 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.people.Board;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Repeats;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every kind of request lands once under its id, whatever becomes of the device in between. */
+class RepeatedRequestsTest extends RestorableWard {
+  private static final UserId ROLE = new UserId("@cardiology");
+  private static final Board BOARD = new Board("All staff", "0123abcd");
+  private static final SendId ID = new SendId(7, 7);
+
+  private final List<String> failures = new ArrayList<>();
+
+  enum Request {
+    SEND,
+    NOTICE,
+    TEAM_CALL
+  }
+
+  RepeatedRequestsTest() {
+    super(1);
+    site.authority().listRole(ROLE, List.of(nurse.user()), 300);
+    NewConversation channel = NewConversation.of(BOARD.titleOf(1), List.of(nurse.user()));
+    doctor.run(it -> it.found(channel, it.newSendId(), SendWatcher.NONE));
+    settle();
+    doctor.backUp();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itLandsOnceThroughCrashesAndCopies(Request kind) {
+    Random random = new Random(kind.name().hashCode());
+    List<String> asked = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      SendId id = new SendId(1, i);
+      asked.add("order " + i);
+      for (int tries = 0; tries < 3; tries++) {
+        request(kind, id, asked.getLast());
+        world.runFor(Duration.ofMillis(1L << random.nextInt(11)));
+        restart(random.nextBoolean());
+        world.runFor(Duration.ofMillis(random.nextBoolean() ? 0 : 2000));
+      }
+      settle();
+      request(kind, id, asked.getLast());
+      settle();
+    }
+
+    assertThat(heard()).isEqualTo(asked);
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void otherWordsUnderAUsedIdAreAnErrorEvenInACopy(Request kind) {
+    request(kind, ID, "give insulin");
+    settle();
+    request(kind, ID, "stop insulin");
+    settle();
+    restart(true);
+    settle();
+    request(kind, ID, "stop insulin");
+    settle();
+
+    assertThat(heard()).containsExactly("give insulin");
+    assertThat(failures).containsExactly(Repeats.ID_USED, Repeats.ID_USED);
+  }
+
+  @Test
+  void otherWordsThatACopyQueuedBeforeItCaughtUpAreRefused() {
+    queueInACopy("stop insulin");
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.ID_USED));
+    assertThat(heard()).containsExactly("give insulin");
+  }
+
+  @Test
+  void aCopyDoesNotCallARepeatExpiredIfTheFirstWasSaved() {
+    queueInACopy("give insulin");
+    world.runFor(Duration.ofMinutes(3));
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    assertThat(outcomes).hasSize(2).allMatch(Outcome.Saved.class::isInstance);
+    assertThat(heard()).containsExactly("give insulin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyFindsItsIdOnEitherSideOfARestore(boolean sentAfter) {
+    if (sentAfter) {
+      restoreAndGoOn();
+    }
+    queueInACopy("give insulin");
+    if (!sentAfter) {
+      restoreAndGoOn();
+    }
+    doctor.run(DeviceCore::resume);
+    settle();
+    settle();
+
+    assertThat(heard()).containsExactlyInAnyOrder("we go on", "give insulin");
+    assertThat(outcomes).hasSize(3).allMatch(Outcome.Saved.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstTeamCallOutlivesItsProcessOrLeavesANotice(boolean inTime) {
+    doctor.run(DeviceCore::suspend);
+    request(Request.TEAM_CALL, ID, "arrest");
+    settle();
+    switchOff(doctor);
+    world.runFor(Duration.ofMinutes(inTime ? 0 : 3));
+    doctor.start();
+    settle();
+
+    assertThat(heard()).hasSize(inTime ? 1 : 0);
+    assertThat(now(doctor, DeviceCore::notices))
+        .filteredOn(it -> it.text().contains("NOT SENT"))
+        .hasSize(inTime ? 0 : 1);
+  }
+
+  private void queueInACopy(String words) {
+    request(Request.SEND, ID, "give insulin");
+    settle();
+    restart(true);
+    doctor.run(DeviceCore::suspend);
+    request(Request.SEND, ID, words);
+    settle();
+  }
+
+  private void restart(boolean fromACopy) {
+    switchOff(doctor);
+    if (fromACopy) {
+      doctor.restoreAtNextStart();
+    }
+    doctor.start();
+  }
+
+  private void request(Request kind, SendId id, String words) {
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onSettled(Outcome outcome) {
+            outcomes.add(outcome);
+          }
+
+          @Override
+          public void onFailed(ChainmailException why) {
+            failures.add(why.getMessage());
+          }
+        };
+    doctor.run(
+        it -> {
+          try {
+            switch (kind) {
+              case SEND ->
+                  it.conversation(ward)
+                      .send(Payload.ofText(words), SendOptions.DEFAULT.withId(id), watcher);
+              case NOTICE -> it.boards().post(BOARD, id, words);
+              case TEAM_CALL ->
+                  it.teamCalls().start(id, Map.of(ROLE, "Cardiology"), Content.of(words));
+            }
+          } catch (MalformedException e) {
+            failures.add(e.getMessage());
+          }
+        });
+  }
+
+  private List<String> heard() {
+    return now(nurse, DeviceCore::conversationIds).stream()
+        .flatMap(id -> messagesOn(nurse, id).stream())
+        .map(RestorableWard::words)
+        .filter(words -> !words.isEmpty())
+        .toList();
+  }
+}

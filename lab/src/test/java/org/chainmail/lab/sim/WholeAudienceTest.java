@@ -1,0 +1,114 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.people.Board;
+import org.chainmail.client.people.NoticeCount;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.Test;
+
+/** A message goes to all whom it was addressed to, or its sender is told. */
+class WholeAudienceTest extends RestorableWard {
+  private static final Board BOARD = new Board("All staff", "0123abcd");
+
+  WholeAudienceTest() {
+    super(1);
+    sister.run(
+        it -> it.conversation(ward).rename(BOARD.titleOf(1), it.newSendId(), SendWatcher.NONE));
+    change(
+        sister,
+        new Control.Members(
+            List.of(), List.of(new Control.Seat(nurse.user(), false)), List.of(nurse.user())));
+  }
+
+  @Test
+  void aDeviceThatCannotReadOneChannelsTitlePostsNothingUntilItCan() {
+    foundSecondChannel();
+    switchOff(sister, doctor);
+    SimulatedDevice phone = enrol("doctor");
+    settle();
+
+    assertThat(failureToPost(phone)).hasMessageContaining("lacks the key");
+
+    sister.start();
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(failureToPost(phone)).isNull();
+  }
+
+  @Test
+  void aSenderWhoHasLeftOneChannelPostsNothing() {
+    foundSecondChannel();
+    change(doctor, new Control.Members(List.of(doctor.user()), List.of()));
+
+    assertThat(failureToPost(doctor)).hasMessageContaining("only some");
+    assertThat(failureToPost(sister)).isNull();
+  }
+
+  @Test
+  void anAcknowledgementCoversANoticeFromBeforeARestore() {
+    SendId first = new SendId(1, 1);
+    sister.run(it -> it.boards().post(BOARD, first, "First"));
+    settle();
+    restoreNewestPart();
+    sister.run(it -> it.boards().post(BOARD, new SendId(2, 2), "Second"));
+    settle();
+    settle();
+    Message second = held(nurse, "Second");
+    this.<Done>await(
+        nurse, (it, done) -> it.boards().acknowledge(second.conversation(), second.index(), done));
+
+    NoticeCount count = await(sister, (it, result) -> it.boards().count(BOARD, first, result));
+    assertThat(count.acknowledged()).isOne();
+  }
+
+  @Test
+  void aMessageToARoleThatEndsWhileItWaitsIsRefused() {
+    UserId role = new UserId("@cardiology");
+    site.authority().listRole(role, List.of(nurse.user()), 300);
+    settle();
+    ConversationId thread = await(doctor, (it, result) -> it.roles().writeTo(role, result));
+    doctor.run(DeviceCore::suspend);
+    SendId call =
+        now(
+            doctor,
+            it ->
+                it.conversation(thread)
+                    .requiring(new Condition.OnCall(role))
+                    .send(Payload.ofText("K 6.9"), PATIENT, SendWatcher.NONE));
+    site.authority().listRole(role, List.of(), 300);
+    settle();
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    Optional<Outcome> outcome = now(doctor, it -> it.outcome(call));
+    assertThat(outcome).contains(new Outcome.Refused(Refusal.ROLE_ENDED));
+  }
+
+  private void foundSecondChannel() {
+    NewConversation channel = NewConversation.ofAdmins(BOARD.titleOf(2), List.of(doctor.user()));
+    sister.run(it -> it.found(channel, it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  private Throwable failureToPost(SimulatedDevice sender) {
+    return now(
+        sender, it -> catchThrowable(() -> it.boards().post(BOARD, it.newSendId(), "Recall")));
+  }
+}

@@ -106,7 +106,7 @@ function memberTools(open, { person, admin, unconfirmed, keeper }, manages) {
 
 /** @param {OpenConversation} open */
 function rename(open) {
-  let { title } = open.summary;
+  let title = open.summary.name;
   /** A title that the user has been told is in use. */
   let taken = "";
   const submit = () =>
@@ -132,7 +132,7 @@ function rename(open) {
             autofocus
             required
             maxlength="100"
-            value=${open.summary.title}
+            value=${open.summary.name}
             @input=${onInput}
         /></label>
         <div class="buttons end">

@@ -36,7 +36,7 @@ final class AsWritten {
     // The page names whichever patient stood above the box, once messages can name one.
     if (content.corrects().isEmpty()
         && content.patient().isEmpty()
-        && session.device().level() != Level.ONE) {
+        && session.device().level().isAtLeast(Level.TWO)) {
       conditions.add(new Condition.About(Optional.empty()));
     }
     return conversation.requiring(conditions).send(content.toPayload(), options, SendWatcher.NONE);

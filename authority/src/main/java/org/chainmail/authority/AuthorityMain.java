@@ -18,7 +18,6 @@ import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.KeyCover;
-import org.chainmail.wire.monitor.DiskWatch;
 import org.chainmail.wire.monitor.Monitor;
 import org.chainmail.wire.transport.Transport;
 import org.slf4j.Logger;
@@ -50,7 +49,6 @@ public final class AuthorityMain {
     Optional<HostList> hosts = HostList.of(settings);
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
 
-    DiskWatch disk = new DiskWatch(() -> 0, () -> {});
     AuthorityServer server;
     if (hosts.isPresent()) {
       server =
@@ -62,7 +60,7 @@ public final class AuthorityMain {
       server = AuthorityServer.start(Authority.open(data, key, cover), config);
     }
     server.bindTo(registry);
-    disk.start(data);
+    server.watchDiskOf(data);
     new DiskSpaceMetrics(data.toFile()).bindTo(registry);
     LOG.info("Serving {} at {}", server.anchor(), server.address());
     if (config.browsers().pagePort().isPresent()) {
@@ -76,9 +74,7 @@ public final class AuthorityMain {
     }
     if (metricsPort.isPresent()) {
       Monitor.start(
-          Transport.address(config.listen(), metricsPort.get()),
-          registry,
-          () -> disk.whyHung().or(server::whyNotReady));
+          Transport.address(config.listen(), metricsPort.get()), registry, server::whyNotReady);
     }
 
     Throwable failure = failures.take();

@@ -30,6 +30,7 @@ import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.TlsCredentials;
+import org.chainmail.wire.monitor.DiskWatch;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
@@ -62,6 +63,7 @@ public final class AuthorityServer implements AutoCloseable {
 
   private final Regulars sources = new Regulars();
   private final Chores chores = new Chores();
+  private final DiskWatch disk = new DiskWatch(() -> 0, this::dropCallers);
   private final WebSocketServer server;
   private @Nullable TlsCredentials tls;
 
@@ -129,14 +131,32 @@ public final class AuthorityServer implements AutoCloseable {
   }
 
   public Optional<String> whyNotReady() {
-    return service.whyNotReady();
+    return disk.whyHung().or(service::whyNotReady);
+  }
+
+  /** While that hangs it keeps no caller, so that each goes to another host. */
+  void watchDiskOf(Path folder) throws IOException {
+    disk.start(folder);
+  }
+
+  private void dropCallers() {
+    server.dropConnections();
+  }
+
+  private void requireDisk() throws Disconnect {
+    Optional<String> hung = disk.whyHung();
+    if (hung.isPresent()) {
+      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, hung.get());
+    }
   }
 
   public void bindTo(MeterRegistry registry) {
     DirectoryState.bindTo(registry, () -> service.authority().directory());
     service.bindTo(registry);
     ringer.bindTo(registry);
-    Gauge.builder("chainmail.authority.leads", () -> service.leads() ? 1 : 0).register(registry);
+    Gauge.builder(
+            "chainmail.authority.leads", () -> service.leads() && disk.whyHung().isEmpty() ? 1 : 0)
+        .register(registry);
     Gauge.builder("chainmail.authority.hosts.missing", service::hostsMissing).register(registry);
   }
 
@@ -150,6 +170,7 @@ public final class AuthorityServer implements AutoCloseable {
   }
 
   private void stopThreads() {
+    disk.close();
     chores.close();
     Transport.shutDown(crowd);
     Transport.shutDown(regulars);
@@ -179,6 +200,7 @@ public final class AuthorityServer implements AutoCloseable {
 
     @Override
     public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
+      requireDisk();
       if (service.authority().ledger().isSurelyRevoked(peer.id())) {
         throw new Disconnect(Disconnect.Reason.REVOKED, peer + " is revoked");
       }
@@ -193,7 +215,8 @@ public final class AuthorityServer implements AutoCloseable {
     }
 
     @Override
-    public FrameHandler admitGuest(Connection connection) {
+    public FrameHandler admitGuest(Connection connection) throws Disconnect {
+      requireDisk();
       return new Line(connection, null);
     }
   }

@@ -16,7 +16,7 @@ import org.chainmail.consensus.placement.Groups;
 
 /** Judges how well a cluster serves, from one node's account of it. */
 record ClusterHealth(ClusterStatus status) {
-  String describe() {
+  String describe(boolean allServersWork) {
     if (!status.getReady() && gatewaysDown() == gateways().count()) {
       return "UNAVAILABLE: every gateway is down, so no device can connect";
     }
@@ -50,7 +50,9 @@ record ClusterHealth(ClusterStatus status) {
           .formatted(String.join(" and ", fullNodes()));
     }
     if (status.getSettled()) {
-      return (cutOff().isEmpty() && filesProblems().isEmpty() ? "Healthy" : "Serving")
+      return (allServersWork && cutOff().isEmpty() && filesProblems().isEmpty()
+              ? "Healthy"
+              : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();

@@ -260,7 +260,7 @@ record ClusterReport(
                 .formatted(exposed, status.getShardsCount());
     return "%s (as %s sees it).%s%s%s"
         .formatted(
-            health().describe(),
+            health().describe(stopped.isEmpty() && idle.isEmpty()),
             status.getReportedBy(),
             zones,
             placement,

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.chainmail.consensus.RaftCluster;
 import org.chainmail.consensus.replica.OutsideRecord;
@@ -137,6 +138,7 @@ public final class RelayNode implements AutoCloseable {
     parts.register(cluster::close);
     cluster.start(shards, new Switchboard(gate, shards, failure::complete));
 
+    var _ = handshakes.scheduleWithFixedDelay(gate::askForRevocations, 1, 1, TimeUnit.SECONDS);
     Understudy understudy = new Understudy(services, config.data().resolve("rehearsal"));
     parts.register(understudy::close);
     understudy.start(shards);

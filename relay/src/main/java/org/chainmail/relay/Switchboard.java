@@ -43,6 +43,8 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
     int shard = message.getShard();
     switch (message.getKindCase()) {
       case SIGNED_LEVEL -> gateway.onSignedLevel(message.getSignedLevel());
+      case REVOCATIONS_WANTED -> gateway.onRevocationsWanted(node, message.getRevocationsWanted());
+      case REVOCATIONS -> gateway.onOverheard(message.getRevocations());
       case FORWARDED -> shards.onForwarded(node, shard, message.getForwarded());
       case PRESENCE -> shards.onPresence(node, message.getPresence());
       case DISK_SPACE -> shards.onDiskSpace(node, shard, message.getDiskSpace());

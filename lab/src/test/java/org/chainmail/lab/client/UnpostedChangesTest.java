@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
@@ -27,7 +29,7 @@ class UnpostedChangesTest {
   @RegisterExtension final Hospital hospital = new Hospital(UnpostedChangesTest.class);
 
   @Test
-  void aRemovalThatHadItsReceiptStandsThoughEveryServerDiedAtOnce(@TempDir Path backups)
+  void aRemovalAndAHoldThatWereShownStandThoughEveryServerDiedAtOnce(@TempDir Path backups)
       throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device doctor =
@@ -35,6 +37,12 @@ class UnpostedChangesTest {
     Device sister = hospital.device("sister");
     Device nurse = hospital.device("nurse");
     Conversation ward = found(doctor, sister, nurse);
+    Device keeper =
+        hospital.open(Hospital.withoutWitness(hospital.enrol("keeper")), new MemoryStore());
+    hospital.order(authority -> authority.nameKeeper(Optional.of(keeper.user()), false));
+    eventually(() -> Hospital.summary(sister, ward).charter().isKeeper(keeper.user()));
+    long evidence = saved(ward.send("evidence")).index();
+    Hospital.summary(keeper, ward);
     sister.suspend();
     nurse.suspend();
     try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
@@ -47,11 +55,13 @@ class UnpostedChangesTest {
       }
     }
 
+    saved(keeper.conversation(ward.id()).hold(true));
     var _ = ward.remove(nurse.user());
     eventually(() -> !get(ward.summary()).members().containsKey(nurse.user()));
     cluster.witnesses().forEach(Server::kill);
     cluster.nodes().forEach(Server::kill);
     doctor.suspend();
+    keeper.suspend();
     for (Server node : cluster.nodes()) {
       Disks.copy(backups.resolve(node.name()), node.dataDir());
     }
@@ -67,6 +77,9 @@ class UnpostedChangesTest {
 
     Conversation next =
         sister.conversation(Hospital.summary(sister, ward).successor().orElseThrow());
-    assertThat(get(next.catchUp()).members()).containsOnlyKeys(doctor.user(), sister.user());
+    assertThat(get(next.catchUp()).members())
+        .containsOnlyKeys(doctor.user(), sister.user(), keeper.user());
+    assertThat(get(sister.conversation(ward.id()).eraseBefore(evidence + 1).settled()))
+        .isEqualTo(Hospital.refused(Refusal.ON_HOLD));
   }
 }

@@ -33,6 +33,7 @@ import org.chainmail.relay.peer.FileAnswer;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.RevocationsWanted;
 import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.directory.DirectoryCopy;
@@ -64,6 +65,7 @@ public final class Gateway implements Gate {
   private final EventLoopGroup threads;
   private final GatewayLoops loops;
   private final Sessions sessions;
+  private final OverheardRevocations revocations;
   private final Shedding shedding;
   private final Spares spares;
   private volatile long revocationsTold;
@@ -100,13 +102,15 @@ public final class Gateway implements Gate {
     allowances = Caffeine.newBuilder().weakValues().build(_ -> new Allowance(clock.nanoTime()));
     this.threads = threads;
     sessions = new Sessions(cluster);
+    revocations = new OverheardRevocations(mirror.directory(), trust);
     loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters);
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
     files = bucket.map(it -> new FileTransfers(it, scheduler, threads, meters));
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
-        new RequestRouter(cluster, screening, mirror, this::route, scheduler::spawn, meters, files);
+        new RequestRouter(
+            cluster, screening, mirror, revocations, this::route, scheduler::spawn, meters, files);
 
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
@@ -219,7 +223,7 @@ public final class Gateway implements Gate {
   }
 
   private boolean isShutOut(Certificate peer) {
-    return mirror.directory().isRevoked(peer.id())
+    return revocations.isRevoked(peer.id())
         || (peer.role() == Role.OPERATOR && mirror.directory().isStrayOfALeaver(peer));
   }
 
@@ -340,7 +344,30 @@ public final class Gateway implements Gate {
   /** Cuts off whoever the directory now lists as revoked, and tells the rest that it has grown. */
   public void onRevocation() {
     closeWhere(peer -> isShutOut(peer) || mirror.directory().isStrayOfALeaver(peer), revoked());
-    mirror.directory().head().filter(head -> head.size() > revocationsTold).ifPresent(this::tell);
+    revocations.head().filter(head -> head.size() > revocationsTold).ifPresent(this::tell);
+  }
+
+  /** Call regularly: a node may not know for most of a minute that it has lost the authority. */
+  public void askForRevocations() {
+    revocations
+        .wanted()
+        .ifPresent(
+            wanted ->
+                sessions.tellLinkedNodes(
+                    PeerMessage.newBuilder().setRevocationsWanted(wanted).build()));
+  }
+
+  public void onRevocationsWanted(String node, RevocationsWanted wanted) {
+    revocations
+        .answer(wanted)
+        .ifPresent(
+            more -> cluster.send(node, PeerMessage.newBuilder().setRevocations(more).build()));
+  }
+
+  public void onOverheard(Directory more) {
+    if (revocations.take(more)) {
+      onRevocation();
+    }
   }
 
   private void tell(RevocationHead head) {

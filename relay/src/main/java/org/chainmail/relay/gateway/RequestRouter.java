@@ -42,6 +42,7 @@ final class RequestRouter {
 
   private final Cluster cluster;
   private final Screening screening;
+  private final OverheardRevocations revocations;
   private final DirectoryState roster;
   private final OperatorRequests operators;
   private final IntFunction<ShardRoute> routes;
@@ -53,12 +54,14 @@ final class RequestRouter {
       Cluster cluster,
       Screening screening,
       DirectoryCopy mirror,
+      OverheardRevocations revocations,
       IntFunction<ShardRoute> routes,
       Executor slowWork,
       MeterRegistry meters,
       Optional<FileTransfers> files) {
     this.cluster = cluster;
     this.screening = screening;
+    this.revocations = revocations;
     this.files = files;
     roster = mirror.directory();
     operators = new OperatorRequests(cluster, mirror, slowWork);
@@ -109,7 +112,7 @@ final class RequestRouter {
           answer(
               session,
               frame,
-              RelayFrame.newBuilder().setDirectory(roster.lookup(frame.getLookup())));
+              RelayFrame.newBuilder().setDirectory(revocations.lookup(frame.getLookup())));
       case SEARCH ->
           later(
               session,

@@ -169,6 +169,10 @@ final class Sessions {
     linked.remove(node);
   }
 
+  void tellLinkedNodes(PeerMessage message) {
+    linked.forEach(node -> cluster.send(node, message));
+  }
+
   boolean isLinkedTo(String node) {
     return linked.contains(node);
   }

@@ -127,6 +127,10 @@ public final class WebSocketServer implements AutoCloseable {
     return connections.size();
   }
 
+  public void dropConnections() {
+    var _ = connections.disconnect();
+  }
+
   /** Stops listening, drops every connection and waits, so never call it on an event loop. */
   public void stopListening() {
     listener.close().awaitUninterruptibly();

@@ -108,7 +108,7 @@ final class Certifier {
       Vetting.checkDisplayName(invitation.user(), asked.getLabel());
       Certificate certificate =
           asked.getCertificate().isEmpty() ? issueFor(invitation, asked) : lost(invitation, asked);
-      if (isGuest && certificate.isSpareKey() && vouched.of(invitation).isPresent()) {
+      if (isGuest && certificate.isSpareKey() && vouched.of(invitation.id()).isPresent()) {
         requireOnlySpareKey(certificate);
       }
       return useUp(invitation, certificate, asked.getLabel());
@@ -219,30 +219,30 @@ final class Certifier {
       if (!invitation.user().equals(spare.subject())) {
         throw new AuthorityRefusal("that passkey or phrase is not " + invitation.user() + "'s");
       }
-      Optional<ByteString> earlier = signIns.of(invitation);
+      Optional<ByteString> earlier = signIns.of(invitation.id());
       if (earlier.equals(Optional.of(signingKey))) {
         return;
       }
       boolean enrolledIt =
-          justEnrolled.of(invitation).equals(Optional.of(Protos.bytes(spare.id())))
+          justEnrolled.of(invitation.id()).equals(Optional.of(Protos.bytes(spare.id())))
               && clock.millis() - devices.of(spare).getEnrolledMs() <= SIGNED_IN.toMillis();
       if (!enrolledIt || earlier.isPresent()) {
         checkUsable(invitation);
       }
-      if (!enrolledIt && vouched.of(invitation).isEmpty()) {
+      if (!enrolledIt && vouched.of(invitation.id()).isEmpty()) {
         ledger.commit(
             List.of(DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id()))));
       }
-      signIns.put(invitation, signingKey);
+      signIns.put(invitation.id(), signingKey);
     }
   }
 
   private void checkUsable(Invitation invitation) throws IOException {
-    if (signIns.of(invitation).isPresent()) {
+    if (signIns.of(invitation.id()).isPresent()) {
       throw new AuthorityRefusal("that sign-in or invitation has been used: sign in again");
     }
     invitations.checkUsable(invitation, clock.instant());
-    if (!invitations.isKnown(invitation) && vouched.of(invitation).isEmpty()) {
+    if (!invitations.isKnown(invitation) && vouched.of(invitation.id()).isEmpty()) {
       throw new AuthorityRefusal(
           "the authority has no record of that sign-in or invitation: sign in again, or ask for another");
     }
@@ -270,7 +270,7 @@ final class Certifier {
       Invitation invitation =
           invitations.issue(
               member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
-      vouched.put(invitation, ByteString.EMPTY);
+      vouched.put(invitation.id(), ByteString.EMPTY);
       return invitation;
     }
   }
@@ -302,7 +302,7 @@ final class Certifier {
       list(List.of(certificate), used.setLabel(label));
     }
     if (certificate.isSpareKey()) {
-      justEnrolled.put(invitation, Protos.bytes(certificate.id()));
+      justEnrolled.put(invitation.id(), Protos.bytes(certificate.id()));
     }
     LOG.info("Enrolled {}", certificate);
     return certificate;

@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import java.time.Instant;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +28,7 @@ final class Office implements Service {
   private final Copies copies;
   private final DeviceDesk devices;
   private final Desk desk;
+  private final LateTries lateTries;
   private final Chores threads = new Chores();
   private final CountDownLatch opened = new CountDownLatch(1);
 
@@ -43,6 +45,8 @@ final class Office implements Service {
     devices = new DeviceDesk(authority, config, advertised, scribe);
     copies = new Copies(authority, patience);
     desk = new Desk(authority, devices, advertised, copies, fellows);
+    lateTries = new LateTries(authority.ledger(), () -> Instant.ofEpochMilli(authority.nowMillis()));
+    threads.every(RESIGN_INTERVAL, lateTries::forgetOld);
     scribe.onceSafe(opened::countDown);
     threads.every(RESIGN_INTERVAL, authority::signHead);
     threads.every(RESIGN_INTERVAL, this::archiveUnlessBehind);
@@ -74,11 +78,18 @@ final class Office implements Service {
   private AuthorityReply.Builder serve(AuthorityRequest request, Caller caller)
       throws IOException, InterruptedException {
     opened.await();
-    AuthorityReply reply = Replies.of(request, () -> desk.answer(request, caller, caller.peer));
+    AuthorityReply reply = Replies.of(request, () -> answerInTurn(request, caller));
     if (!reply.hasFeed()) {
       scribe.awaitSafe();
     }
     return reply.toBuilder();
+  }
+
+  private AuthorityReply.Builder answerInTurn(AuthorityRequest request, Caller caller) throws IOException, InterruptedException {
+    if (caller.peer != null && request.getQuestion() != 0) {
+      lateTries.admit(request, caller.peer);
+    }
+    return desk.answer(request, caller, caller.peer);
   }
 
   void onClosed(Caller caller) {

@@ -13,7 +13,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Hash;
 
-/** What has lately become of invitations that run out too soon to be worth a record. */
+/** What has lately become of invitations and requests that run out too soon to be worth a record. */
 final class PassingNotes {
   private final Ledger ledger;
   private final String kind;
@@ -25,12 +25,12 @@ final class PassingNotes {
     this.clock = clock;
   }
 
-  void put(Invitation invitation, ByteString value) throws IOException {
-    notes().put(invitation.id(), Protos.bytes(Longs.toByteArray(clock.millis())).concat(value));
+  void put(Hash id, ByteString value) throws IOException {
+    notes().put(id, Protos.bytes(Longs.toByteArray(clock.millis())).concat(value));
   }
 
-  Optional<ByteString> of(Invitation invitation) throws IOException {
-    return Optional.ofNullable(notes().all().get(invitation.id()))
+  Optional<ByteString> of(Hash id) throws IOException {
+    return Optional.ofNullable(notes().all().get(id))
         .map(it -> it.substring(Long.BYTES));
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import org.chainmail.wire.authority.NameKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.authority.ThreeHosts.answered;
@@ -74,6 +75,18 @@ class ThreeHostsTest {
   void stop() throws Exception {
     three.close();
     hospital.close();
+  }
+
+  @Test
+  void aTryThatArrivesAfterItsRepeatUndoesNothingEvenUnderAnotherLeader() throws Exception {
+    Signer olga = answered(() -> three.operator().newIdentity(Role.OPERATOR, "olga")).signer();
+    AuthorityRequest first = AuthorityRequest.newBuilder().setQuestion(7).setNameKeeper(NameKeeper.newBuilder().setUser("bob")).build();
+    // Well above any tries that the client adds to the first.
+    three.ask(olga, first.toBuilder().setEarlierTries(1000));
+    three.ask(olga, AuthorityRequest.newBuilder().setNameKeeper(NameKeeper.newBuilder().setUser("alice")));
+    three.leader().stop();
+
+    assertThatThrownBy(() -> three.ask(olga, first.toBuilder())).hasMessageContaining("has since been repeated");
   }
 
   @Test

@@ -28,9 +28,12 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
   /** No question has this number. */
   private static final int PING = 0;
 
-  private record Question(byte[] frame, Callback<AuthorityReply> answer) {}
+  private static final int NUMBER_BITS = 20;
+
+  private record Question(AuthorityRequest.Builder request, Callback<AuthorityReply> answer) {}
 
   private final RelayNodes nodes;
+  private final Steps steps;
   private final Connector<AuthorityReply> connector;
   private final Task limit;
   private final Map<Integer, Question> open = new LinkedHashMap<>();
@@ -42,6 +45,7 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
 
   public AuthorityConnection(Host host, Steps steps, RelayNodes nodes) {
     this.nodes = nodes;
+    this.steps = steps;
     connector = new Connector<>(ServerRole.AUTHORITY, host, steps, this);
     watch = steps.task(this::onQuiet);
     limit = steps.task(() -> failAll("the authority did not answer in " + REPLY_SECONDS + " s"));
@@ -53,13 +57,20 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
       answer.fail("the authority's address is not set");
       return;
     }
-    Question question =
-        new Question(request.setRequest(++lastNumber).build().toByteArray(), answer);
+    long unique = (steps.wallMillis() << NUMBER_BITS) + ++lastNumber;
+    Question question = new Question(request.build().toBuilder().setRequest(lastNumber).setQuestion(unique), answer);
     open.put(lastNumber, question);
     awaitReply();
-    connector.send(question.frame);
+    if (connector.isOnline()) {
+      send(question);
+    }
     connector.resume();
     connector.dialIfDue();
+  }
+
+  private void send(Question question) {
+    connector.send(question.request.build().toByteArray());
+    question.request.setEarlierTries(question.request.getEarlierTries() + 1);
   }
 
   private void awaitReply() {
@@ -120,7 +131,7 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     // More patient after each move, in case it is a long question that holds the ping up.
     pingMillis = (PING_MILLIS << (moves / 2)) + handshakeMillis / 4;
     onHeard();
-    open.values().forEach(question -> connector.send(question.frame));
+    open.values().forEach(this::send);
   }
 
   @Override

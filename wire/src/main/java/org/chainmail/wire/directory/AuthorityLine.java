@@ -1,5 +1,6 @@
 package org.chainmail.wire.directory;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -66,7 +67,11 @@ final class AuthorityLine implements AutoCloseable {
   }
 
   /** Fails with a refusal, or with a {@link Disconnect} if the outcome is unknown. */
-  CompletableFuture<Answer> ask(AuthorityRequest.Builder request) {
+  CompletableFuture<Answer> ask(AuthorityRequest.Builder question) {
+    AuthorityRequest.Builder request = question.clone();
+    if (request.getQuestion() == 0) {
+      request.setQuestion(ThreadLocalRandom.current().nextLong());
+    }
     return openLink()
         .thenCompose(
             first ->
@@ -93,7 +98,7 @@ final class AuthorityLine implements AutoCloseable {
     }
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(_ -> openLink(), AFTER_A_PAUSE)
-        .thenCompose(next -> askOn(next, request))
+        .thenCompose(next -> askOn(next, request.setEarlierTries(request.getEarlierTries() + 1)))
         .exceptionallyCompose(again -> repeat(request, again, deadlineNanos));
   }
 

@@ -57,6 +57,7 @@ final class Desk {
   private final Copies copies;
   private final ActDesk acts;
   private final Powers powers;
+  private final Supplier<List<HostAndPort>> advertised;
 
   Desk(
       Authority authority,
@@ -69,6 +70,7 @@ final class Desk {
     this.devices = devices;
     this.staff = new StaffDesk(authority, advertised);
     this.copies = copies;
+    this.advertised = advertised;
     this.acts = new ActDesk(authority);
     this.powers = new Powers(authority.directory());
     this.levels = new LevelDesk(authority, fellows);
@@ -311,6 +313,7 @@ final class Desk {
     return copies.feed(follow, caller, mirror).toBuilder()
         .addAllWitnesses(devices.directions().getWitnessesList())
         .addAllNamedWitnesses(devices.namedWitnesses())
+        .addAllAdvertised(advertised.get().stream().map(HostAndPort::toString).toList())
         .build();
   }
 

@@ -1,11 +1,11 @@
 package org.chainmail.authority;
 
-import java.time.Instant;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -45,7 +45,8 @@ final class Office implements Service {
     devices = new DeviceDesk(authority, config, advertised, scribe);
     copies = new Copies(authority, patience);
     desk = new Desk(authority, devices, advertised, copies, fellows);
-    lateTries = new LateTries(authority.ledger(), () -> Instant.ofEpochMilli(authority.nowMillis()));
+    lateTries =
+        new LateTries(authority.ledger(), () -> Instant.ofEpochMilli(authority.nowMillis()));
     threads.every(RESIGN_INTERVAL, lateTries::forgetOld);
     scribe.onceSafe(opened::countDown);
     threads.every(RESIGN_INTERVAL, authority::signHead);
@@ -85,7 +86,8 @@ final class Office implements Service {
     return reply.toBuilder();
   }
 
-  private AuthorityReply.Builder answerInTurn(AuthorityRequest request, Caller caller) throws IOException, InterruptedException {
+  private AuthorityReply.Builder answerInTurn(AuthorityRequest request, Caller caller)
+      throws IOException, InterruptedException {
     if (caller.peer != null && request.getQuestion() != 0) {
       lateTries.admit(request, caller.peer);
     }

@@ -10,10 +10,11 @@ import java.util.Optional;
 import org.chainmail.authority.notes.Notebook;
 import org.chainmail.authority.notes.Notes;
 import org.chainmail.frames.Protos;
-import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Hash;
 
-/** What has lately become of invitations and requests that run out too soon to be worth a record. */
+/**
+ * What has lately become of invitations and requests that run out too soon to be worth a record.
+ */
 final class PassingNotes {
   private final Ledger ledger;
   private final String kind;
@@ -30,8 +31,7 @@ final class PassingNotes {
   }
 
   Optional<ByteString> of(Hash id) throws IOException {
-    return Optional.ofNullable(notes().all().get(id))
-        .map(it -> it.substring(Long.BYTES));
+    return Optional.ofNullable(notes().all().get(id)).map(it -> it.substring(Long.BYTES));
   }
 
   void forgetOlderThan(Duration age) throws IOException {

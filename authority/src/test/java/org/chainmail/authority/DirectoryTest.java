@@ -67,6 +67,19 @@ class DirectoryTest {
   }
 
   @Test
+  void aServerSendsDevicesToTheAdvertisedAddressAndNotToItsOwn() throws Exception {
+    hospital.advertised = List.of(HostAndPort.fromString("authority.example:7420"));
+    hospital.restart();
+
+    DirectoryMirror mirror =
+        hospital.mirror(hospital.operator().newIdentity(Role.RELAY, "gateway"), _ -> {});
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> mirror.directory().head().isPresent());
+    assertThat(mirror.authority())
+        .containsExactly(HostAndPort.fromString("authority.example:7420"));
+  }
+
+  @Test
   void afterATakeoverAMirrorAsksOnlyTheAuthorityThatItFollows() throws Exception {
     ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     HostAndPort first = HostAndPort.fromParts("127.0.0.1", old.getLocalPort());

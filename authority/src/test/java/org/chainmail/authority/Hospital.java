@@ -50,6 +50,7 @@ final class Hospital implements AutoCloseable {
   volatile Duration clockAhead = Duration.ZERO;
 
   /** How long the authority waits for servers, from its next start. */
+  List<HostAndPort> advertised = List.of();
   Duration patience = Duration.ofSeconds(40);
 
   private final EventLoopGroup devices = Transport.newGroup("devices", 1);
@@ -115,7 +116,7 @@ final class Hospital implements AutoCloseable {
             new AuthorityConfig(
                 "127.0.0.1",
                 port,
-                List.of(),
+                advertised,
                 List.of(RELAY),
                 ListedWitness.unnamed(List.of(WITNESS)),
                 browsers),

@@ -1,6 +1,5 @@
 package org.chainmail.authority;
 
-import org.chainmail.wire.authority.NameKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.authority.ThreeHosts.answered;
@@ -40,6 +39,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.Signed;
@@ -80,13 +80,20 @@ class ThreeHostsTest {
   @Test
   void aTryThatArrivesAfterItsRepeatUndoesNothingEvenUnderAnotherLeader() throws Exception {
     Signer olga = answered(() -> three.operator().newIdentity(Role.OPERATOR, "olga")).signer();
-    AuthorityRequest first = AuthorityRequest.newBuilder().setQuestion(7).setNameKeeper(NameKeeper.newBuilder().setUser("bob")).build();
+    AuthorityRequest first =
+        AuthorityRequest.newBuilder()
+            .setQuestion(7)
+            .setNameKeeper(NameKeeper.newBuilder().setUser("bob"))
+            .build();
     // Well above any tries that the client adds to the first.
     three.ask(olga, first.toBuilder().setEarlierTries(1000));
-    three.ask(olga, AuthorityRequest.newBuilder().setNameKeeper(NameKeeper.newBuilder().setUser("alice")));
+    three.ask(
+        olga,
+        AuthorityRequest.newBuilder().setNameKeeper(NameKeeper.newBuilder().setUser("alice")));
     three.leader().stop();
 
-    assertThatThrownBy(() -> three.ask(olga, first.toBuilder())).hasMessageContaining("has since been repeated");
+    assertThatThrownBy(() -> three.ask(olga, first.toBuilder()))
+        .hasMessageContaining("has since been repeated");
   }
 
   @Test

@@ -58,7 +58,9 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
       return;
     }
     long unique = (steps.wallMillis() << NUMBER_BITS) + ++lastNumber;
-    Question question = new Question(request.build().toBuilder().setRequest(lastNumber).setQuestion(unique), answer);
+    Question question =
+        new Question(
+            request.build().toBuilder().setRequest(lastNumber).setQuestion(unique), answer);
     open.put(lastNumber, question);
     awaitReply();
     if (connector.isOnline()) {

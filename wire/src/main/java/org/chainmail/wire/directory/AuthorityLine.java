@@ -1,6 +1,5 @@
 package org.chainmail.wire.directory;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Signer;

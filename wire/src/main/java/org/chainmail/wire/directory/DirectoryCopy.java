@@ -11,7 +11,7 @@ import org.chainmail.protocol.Level;
 public interface DirectoryCopy {
   DirectoryState directory();
 
-  /** The addresses of the authority's hosts. */
+  /** Where devices find the authority's hosts. */
   List<HostAndPort> authority();
 
   /** The listener is called on any thread, for each certificate that arrives from now. */

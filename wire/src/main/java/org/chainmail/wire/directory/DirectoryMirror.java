@@ -88,6 +88,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final WebSocketClient client;
   private final DirectoryLog log;
   private final WitnessList witnesses;
+  private final AdvertisedAuthority advertised;
   private final UnreportedActs acts;
 
   /** Another than the one that is served, while that is a branch that has been given up. */
@@ -113,6 +114,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.onRevoked = onRevoked;
     this.log = openLog();
     this.witnesses = new WitnessList(folder);
+    this.advertised = new AdvertisedAuthority(folder, this.authority);
     this.acts = new UnreportedActs(folder, this::ask);
     log.markLevel(directory.level());
     this.group = Transport.newGroup("directory-link", 1);
@@ -152,7 +154,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   @Override
   public List<HostAndPort> authority() {
-    return authority;
+    return advertised.get();
   }
 
   @Override
@@ -309,6 +311,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
         startAfresh("All but its invitations were handed back");
         continue;
       }
+      advertised.keep(feed); // Before the head, with which this server takes devices.
       take(feed);
       witnesses.keep(feed);
       knownHead = feed.getRevocationHead();

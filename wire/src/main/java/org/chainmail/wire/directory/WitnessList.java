@@ -73,14 +73,13 @@ final class WitnessList {
         : List.copyOf(named);
   }
 
-  private static void write(Path file, List<ByteString> items) throws IOException {
+  static void write(Path file, List<ByteString> items) throws IOException {
     PrivateFiles.write(
         file,
         new Encoder().version().list(items, (item, out) -> out.blob(item.toByteArray())).toBytes());
   }
 
-  private static List<ByteString> read(Path file) throws IOException {
-    return PrivateFiles.read(
-        file, "list of witnesses", in -> in.list(_ -> Protos.bytes(in.blob())));
+  static List<ByteString> read(Path file) throws IOException {
+    return PrivateFiles.read(file, "list of servers", in -> in.list(_ -> Protos.bytes(in.blob())));
   }
 }

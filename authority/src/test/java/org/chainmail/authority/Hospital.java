@@ -51,6 +51,7 @@ final class Hospital implements AutoCloseable {
 
   /** How long the authority waits for servers, from its next start. */
   List<HostAndPort> advertised = List.of();
+
   Duration patience = Duration.ofSeconds(40);
 
   private final EventLoopGroup devices = Transport.newGroup("devices", 1);

@@ -118,7 +118,7 @@ public final class DirectoryLookups {
     List<Revocation> learned = revocations.since(revocationsSeen);
     if (!learned.isEmpty()) {
       revocationsSeen += learned.size();
-      newDevices.onRevoked(learned);
+      newDevices.onRevoked(learned, revocations::isRevoked);
       learned.forEach(decrees::onRevoked);
       learned.forEach(revocation -> onRevoked.accept(revocation.subject()));
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.client.Notice;
 import org.chainmail.client.people.OwnDevice;
@@ -53,8 +54,10 @@ public final class NewDevices {
     devices.forEach(this::onSeen);
   }
 
-  void onRevoked(List<Revocation> revocations) {
-    own(revocations).forEach(id -> notice(id, ALREADY_REVOKED));
+  void onRevoked(List<Revocation> revocations, Predicate<Hash> isInTheList) {
+    own(revocations)
+        .filter(id -> !isInTheList.test(Revocation.idOfNoDevice(id)))
+        .forEach(id -> notice(id, ALREADY_REVOKED));
     listeners.tellNotices();
   }
 

@@ -68,15 +68,14 @@ class DirectoryTest {
 
   @Test
   void aServerSendsDevicesToTheAdvertisedAddressAndNotToItsOwn() throws Exception {
-    hospital.advertised = List.of(HostAndPort.fromString("authority.example:7420"));
+    hospital.advertised = List.of(HostAndPort.fromParts("localhost", hospital.address.getPort()));
     hospital.restart();
 
     DirectoryMirror mirror =
         hospital.mirror(hospital.operator().newIdentity(Role.RELAY, "gateway"), _ -> {});
 
     await().atMost(Duration.ofMinutes(1)).until(() -> mirror.directory().head().isPresent());
-    assertThat(mirror.authority())
-        .containsExactly(HostAndPort.fromString("authority.example:7420"));
+    assertThat(mirror.authority()).isEqualTo(hospital.advertised).doesNotContain(hospital.address);
   }
 
   @Test

@@ -157,6 +157,8 @@ final class OpenCalls implements Wakes.Statements {
       all.remove(alike.getFirst());
     }
     all.add(fresh);
+    lastStated.remove(fresh.place);
+    beingStated.remove(fresh.place);
     save(all);
     if (own) {
       task.inNextStep();
@@ -215,12 +217,14 @@ final class OpenCalls implements Wakes.Statements {
   /** Empty if this device has nothing to say of it, now or later. */
   private Wake state(Watched watched) {
     long ageMillis = Math.max(0, now() - watched.sinceMillis);
-    Wake last = watched.pressing ? null : lastStated.get(watched.place);
-    if (last != null && last.getSummonsesCount() > 0) {
-      beingStated.put(watched.place, false);
-      return last.toBuilder()
-          .setSummonses(0, last.getSummonses(0).toBuilder().setAgeMs(ageMillis))
-          .build();
+    Wake last = lastStated.get(watched.place);
+    if (last != null) {
+      beingStated.put(watched.place, last.getSummonsesCount() == 0);
+      return last.getSummonsesCount() == 0
+          ? last
+          : last.toBuilder()
+              .setSummonses(0, last.getSummonses(0).toBuilder().setAgeMs(ageMillis))
+              .build();
     }
     ConversationId id = watched.place.part();
     ConversationHistory part = new ConversationHistory(id, parts);

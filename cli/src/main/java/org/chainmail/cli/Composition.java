@@ -16,6 +16,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
@@ -73,16 +74,16 @@ record Composition(
         options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
     if (known.isPresent()) {
       // Before anything that can fail, since the first may land whatever is said of this one.
-      Optional<Content> earlier = device.sentUnder(options.id().get()).get().flatMap(Content::in);
-      if (earlier.isEmpty()
-          && (known.get() instanceof Outcome.Refused || known.get().equals(Outcome.UNKNOWN))) {
-        return Content.of(text)
-            .sendTo(conversation, options); // It was cleared, and keeps its outcome.
+      if (known.get() instanceof Outcome.Saved saved) {
+        fetchIfLacking(action, device.conversation(saved.receipt().conversation()), saved.index());
       }
-      if (earlier.isEmpty() || !isSame(earlier.get())) {
+      Optional<Payload> earlier = device.sentUnder(options.id().get()).get();
+      Optional<Content> said = earlier.flatMap(Content::in);
+      if (earlier.isPresent() && (said.isEmpty() || !isSame(said.get(), device))) {
         throw new CommandFailure("That id belongs to another message, so this one was not sent.");
       }
-      return earlier.get().sendTo(conversation, options);
+      // One that has been cleared or erased keeps its outcome.
+      return conversation.send(earlier.orElseGet(() -> Payload.ofText(text)), options);
     }
     requireMentionedAreMembers(action, conversation);
     Content words = Content.of(text).mentioning(mentions);
@@ -111,6 +112,19 @@ record Composition(
       content = content.with(upload(conversation, attached.get()));
     }
     return content.sendTo(conversation, options);
+  }
+
+  /** A rebuilt store knows where its sends are, but not what they said. */
+  private static void fetchIfLacking(DeviceAction action, Conversation part, long index)
+      throws InterruptedException, ExecutionException {
+    if (DeviceAction.stored(part)
+        .filter(it -> it.oldest() <= index && index <= it.shown())
+        .isEmpty()) {
+      boolean _ =
+          DeviceAction.finishes(
+              part.catchUp().thenCompose(_ -> part.from(index, 1)).exceptionally(_ -> List.of()),
+              action.patience);
+    }
   }
 
   private void requireMentionedAreMembers(DeviceAction action, Conversation conversation)
@@ -184,11 +198,8 @@ record Composition(
     }
   }
 
-  /**
-   * A file is encrypted afresh each time, so it goes by its name and size. What a correction only
-   * kept was not asked for, and may have changed since.
-   */
-  private boolean isSame(Content earlier) throws IOException {
+  /** What a correction only kept was not asked for, and may have changed since. */
+  private boolean isSame(Content earlier, Device device) throws IOException {
     boolean mayHaveKeptUrgency =
         correct != null && earlier.version().filter(Version::choosesUrgency).isEmpty();
     boolean mayHaveKeptFile =
@@ -200,7 +211,7 @@ record Composition(
         && (earlier.urgent() == urgent || (mayHaveKeptUrgency && !urgent))
         && (file == null
             ? mayHaveKeptFile || earlier.file().isEmpty()
-            : earlier.file().isPresent() && isSame(earlier.file().get(), file));
+            : earlier.file().isPresent() && isSame(earlier.file().get(), file, device));
   }
 
   private static @Nullable Long cited(Content content, Citation.Kind kind) {
@@ -208,8 +219,13 @@ record Composition(
   }
 
   /** A program may have deleted a file that it has handed over. */
-  private static boolean isSame(Attachment sent, Path path) throws IOException {
-    return sent.name().equals(String.valueOf(path.getFileName()))
-        && (!Files.isRegularFile(path) || sent.size() == Files.size(path));
+  private static boolean isSame(Attachment sent, Path path, Device device) throws IOException {
+    if (!Files.isRegularFile(path)) {
+      return sent.name().equals(String.valueOf(path.getFileName()));
+    }
+    OutgoingFile now = read(path);
+    return sent.name().equals(now.name())
+        && sent.size() == now.size()
+        && device.digestOf(sent).join().map(now.digest()::equals).orElse(true);
   }
 }

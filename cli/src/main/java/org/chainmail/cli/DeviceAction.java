@@ -200,6 +200,13 @@ abstract class DeviceAction extends Action {
     return new ConversationFinder(this, device).toWriteTo(name);
   }
 
+  final void requireMemoryFor(@Nullable String id) {
+    if (id != null && shared != null) {
+      throw new CommandFailure(
+          Exit.USAGE, "A shared PC forgets an --id when the command ends, so it could post twice.");
+    }
+  }
+
   /** A sign-in at a shared PC ends with its command, so nothing there can stay pending. */
   final Outcome asLeft(Send send, Outcome outcome) {
     if (shared == null || !outcome.equals(Outcome.PENDING)) {

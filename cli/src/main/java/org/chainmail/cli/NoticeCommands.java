@@ -187,13 +187,23 @@ final class NoticeCommands {
     @Nullable String id;
 
     @Override
+    void checkUsage() {
+      requireMemoryFor(id);
+    }
+
+    @Override
     int run(Device device) throws Exception {
       Posted posted = post(this, device, audience, id, text);
       print(posted.id, posted.json());
       if (posted.saved < posted.sends.size()) {
         tell(
-            "It is saved in only %d of %d channels. Repeat this with --id %s."
-                .formatted(posted.saved, posted.sends.size(), posted.id));
+            "It is saved in only %d of %d channels. %s"
+                .formatted(
+                    posted.saved,
+                    posted.sends.size(),
+                    shared == null
+                        ? "Repeat this with --id " + posted.id + "."
+                        : "A shared PC cannot finish it."));
         return Exit.PENDING;
       }
       return Exit.DONE;

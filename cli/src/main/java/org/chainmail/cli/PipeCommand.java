@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -155,6 +156,9 @@ final class PipeCommand extends DeviceAction {
   private void handle(Device device, PipeAddresses addresses, PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
     PagerRequests pager = new PagerRequests(this, device, addresses, output);
+    if (!Objects.equals(request.op(), "count_notice")) {
+      requireMemoryFor(request.id());
+    }
     switch (required(request.op(), "op")) {
       case "send" ->
           answerOnceSettled(device, request, send(device, addresses.toSend(request), request));
@@ -325,7 +329,7 @@ final class PipeCommand extends DeviceAction {
     }
     Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
     options =
-        request.feed()
+        request.feed() || PipeAddresses.isRepeat(device, request) // The first's sight stands.
             ? options.asFeed()
             : sight(device, parts, newest, request).declareIn(options);
     Path file = request.file() == null ? null : TypedPaths.parse(request.file());
@@ -354,7 +358,7 @@ final class PipeCommand extends DeviceAction {
     List<Conversation> holding =
         parts.stream().filter(part -> shown(device, part).reaches(index)).toList();
     if (holding.size() > 1) {
-      if (request.strict() && seen != null && !PipeAddresses.isRepeat(device, request)) {
+      if (request.strict() && seen != null) {
         throw PipeAddresses.ambiguous("seen", holding);
       }
       return shown(device, newest).sight();

@@ -22,6 +22,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Sight;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -40,6 +41,8 @@ final class SendCommand extends DeviceAction {
    * The window is topped up this many lines at a time, since each top-up costs a sync of the disk.
    */
   private static final int REFILL = 512;
+
+  private static final Duration BRIEFLY = Duration.ofSeconds(2);
 
   @Parameters(index = "0", paramLabel = "CONV", description = CONVERSATION)
   String name;
@@ -111,8 +114,7 @@ final class SendCommand extends DeviceAction {
     SendOptions chosen = options();
     Conversation named = findNamed(device);
     Conversation conversation = Successors.onFrom(device, named).getLast();
-    SendOptions options =
-        feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);
+    SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
     if (!text.equals("-")) {
@@ -147,6 +149,26 @@ final class SendCommand extends DeviceAction {
       tellOfAudience(conversation);
     }
     return conclude(conversation, status);
+  }
+
+  /** What was not printed here may have been read on another device, or in an earlier sign-in. */
+  private Sight sightIn(Device device, Conversation conversation)
+      throws InterruptedException, ExecutionException {
+    Printed printed = new Printed(device, conversation);
+    Sight here = printed.sight();
+    boolean hasReadAll =
+        here.skipped().isEmpty()
+            && stored(conversation).filter(it -> it.shown() <= here.through()).isPresent();
+    if (hasReadAll && !strict && shared == null) {
+      return here;
+    }
+    CompletableFuture<Boolean> takenIn =
+        conversation
+            .catchUp()
+            .thenApplyAsync(_ -> printed.reading().marks().takeIn())
+            .exceptionally(_ -> false);
+    boolean _ = finishes(takenIn, shared == null ? Comparators.min(patience, BRIEFLY) : patience);
+    return printed.sight();
   }
 
   private Conversation findNamed(Device device) throws Exception {
@@ -200,9 +222,7 @@ final class SendCommand extends DeviceAction {
     if (text.equals("-") && (!mentions.isEmpty() || about.patient().isPresent())) {
       throw misuse("--mention and --patient are for one message, so they do not go with '-'");
     }
-    if (id != null && shared != null) {
-      throw misuse("A shared PC forgets an --id when the command ends, so it could post twice");
-    }
+    requireMemoryFor(id);
     if (feed && strict) {
       throw misuse("--strict depends on what was read, so it does not go with --feed");
     }

@@ -51,6 +51,11 @@ final class TeamCallCommand extends DeviceAction {
   Duration watch = Duration.ofMinutes(5);
 
   @Override
+  void checkUsage() {
+    requireMemoryFor(id);
+  }
+
+  @Override
   int run(Device device) throws Exception {
     SendId call = start(this, device, id, roles, Content.of(text));
     TeamCall last =
@@ -62,7 +67,10 @@ final class TeamCallCommand extends DeviceAction {
     if (last.legs().stream().anyMatch(leg -> leg.failure().isPresent())) {
       return Exit.REFUSED;
     }
-    if (!last.isSettled()) {
+    if (!last.isSettled() && shared != null) {
+      tell(
+          "Some have yet to answer. A shared PC keeps nothing, so a call that is not sent yet never will be.");
+    } else if (!last.isSettled()) {
       tell(
           "Some have yet to answer. To watch on without calling twice, repeat this with --id "
               + call

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("release")
 class CallsInAnOutageIT {
   @Test
   void aRoleIsCalledByNameWhileAnUnrelatedShardIsDown(@TempDir Path folder) throws IOException {

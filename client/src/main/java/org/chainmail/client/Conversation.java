@@ -394,7 +394,7 @@ public final class Conversation
 
   @Override
   public CompletableFuture<Attachment> upload(OutgoingFile file) {
-    return ask((core, result) -> core.chunks().upload(file, result));
+    return thread.ask((core, result) -> core.upload(id, file, result));
   }
 
   @Override

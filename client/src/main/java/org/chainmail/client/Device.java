@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.host.CoreThread;
@@ -187,6 +188,11 @@ public final class Device implements AutoCloseable {
     return thread.ask(
         (core, result) ->
             core.chatWith(colleague, result.from(id -> conversation(id).requiring(alone))));
+  }
+
+  /** The SHA-256 of a file that this device has uploaded, without a photo's metadata. */
+  public CompletableFuture<Optional<Hash>> digestOf(Attachment file) {
+    return thread.call(core -> core.digestOf(file));
   }
 
   /** The message that an id names. Empty if it is unused, or that was dismissed or erased. */

@@ -24,7 +24,9 @@ import org.chainmail.client.sqlite.Rebuild;
 import org.chainmail.client.sqlite.SqliteStore;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Notices;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -171,6 +173,31 @@ class DeviceFolderTest {
     assertThat(noticesAtOpening()).containsExactly(Notice.Kind.REBUILT);
     assertThat(noticesAtOpening()).containsExactly(Notice.Kind.REBUILT);
     assertThat(setAside()).hasSize(1);
+  }
+
+  @Test
+  void aRebuildThatIsCutShortIsFinishedAtTheNextOpening() throws IOException {
+    Outgoing.Post post = new Outgoing.Post(Payload.ofText("dose"), 0, Spans.NONE, false, List.of());
+    Outgoing send =
+        new Outgoing(
+            SendId.random(),
+            ConversationId.foundedBy(1, SECRET),
+            post,
+            1,
+            2,
+            false,
+            null,
+            Outcome.PENDING);
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      store.put(send);
+    }
+    // Without a key, it fails once the old store has been moved away.
+    assertThatThrownBy(() -> Rebuild.run(home.resolve("device.db"), null, Instant.now()));
+
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      assertThat(store.outgoing(send.id())).isNotNull();
+      assertThat(Notices.in(store)).extracting(Notice::kind).containsExactly(Notice.Kind.REBUILT);
+    }
   }
 
   @Test

@@ -28,7 +28,8 @@ public enum Refusal {
   NO_SUCH_SHARD("the relay lacks the shard that one of its nodes offered for this conversation"),
   OUTBOX_FULL("too many sends are already waiting in this conversation"),
   OVER_BUDGET("you have lately stored more than one user's share of the relay's disks"),
-  FILE_GONE("its file has been erased or discarded: attach the file again"),
+  FILE_GONE(
+      "its file has been erased or discarded, or is another conversation's: attach the file again"),
   BREAKS_RULES("the conversation's rules do not allow it"),
   LEVEL_TOO_LOW("it needs a feature level that the hospital has yet to move to"),
   RENAMED("it was addressed by a title that the conversation no longer has"),

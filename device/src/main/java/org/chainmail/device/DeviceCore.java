@@ -17,6 +17,8 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Notices;
@@ -32,6 +34,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.FileDigests;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Repeats;
 import org.chainmail.device.spare.SpareKeys;
@@ -334,6 +337,24 @@ public final class DeviceCore {
   /** Empty if the id is unused, or its message has been dismissed or erased. */
   public Optional<Payload> sentUnder(SendId send) {
     return new Repeats(parts.store).sentUnder(send);
+  }
+
+  /** For a caller that may repeat the send: the device notes what the file held. */
+  public void upload(ConversationId to, OutgoingFile file, Callback<Attachment> result) {
+    conversation(to)
+        .chunks()
+        .upload(
+            file,
+            result.after(
+                saved -> {
+                  new FileDigests(parts.store).put(saved, file.digest(), parts.steps.secrets());
+                  result.accept(saved);
+                }));
+  }
+
+  /** Of a file that went through {@link #upload}. */
+  public Optional<Hash> digestOf(Attachment file) {
+    return new FileDigests(parts.store).of(file);
   }
 
   public Audit audit() {

@@ -1,8 +1,10 @@
 package org.chainmail.client.sqlite;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -10,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,12 +38,18 @@ public final class Rebuild {
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
+  /** It names the folder that the damaged store goes to, until the new one is whole. */
+  private static final String UNDER_WAY = ".rebuilding";
+
   private record Found(long number, byte[] id, byte[] box) {}
 
   private Rebuild() {}
 
   /** Whether the store is gone, or is known to be damaged. It does not open it. */
   public static boolean isNeeded(Path file) throws IOException {
+    if (Files.exists(beside(file, UNDER_WAY))) {
+      return true;
+    }
     if (!Files.exists(file)) {
       return Files.exists(FileIdentity.markerOf(file));
     }
@@ -53,38 +62,48 @@ public final class Rebuild {
 
   /** The caller keeps other processes from doing the same. */
   public static void run(Path file, byte[] dataKey, Instant now) throws IOException {
-    Path aside = file.resolveSibling(FOLDER.format(now));
+    Path mark = beside(file, UNDER_WAY);
+    if (!Files.exists(mark)) {
+      PrivateFiles.write(mark, FOLDER.format(now).getBytes(StandardCharsets.UTF_8));
+    }
+    Path aside = file.resolveSibling(Files.readString(mark));
     PrivateFiles.createFolder(aside);
+    boolean isAside = Files.exists(aside.resolve(file.getFileName()));
     for (String suffix : SUFFIXES) {
       Path part = beside(file, suffix);
-      if (Files.exists(part)) {
-        Files.move(part, aside.resolve(part.getFileName()));
+      if (isAside) {
+        Files.deleteIfExists(part); // A rebuild that was cut short has left it.
+      } else if (Files.exists(part)) {
+        Files.move(part, aside.resolve(part.getFileName()), StandardCopyOption.REPLACE_EXISTING);
       }
     }
     Collection<Outgoing> sends = salvage(aside.resolve(file.getFileName()), dataKey);
-    long unsent =
-        sends.stream()
-            .filter(it -> it.intent() instanceof Outgoing.Post)
-            .filter(it -> !(it.outcome() instanceof Outcome.Saved))
-            .count();
     try (SqliteStore fresh = new SqliteStore(file, dataKey)) {
       fresh.begin();
       sends.forEach(fresh::put);
       String id = aside.getFileName().toString();
       Notices.add(
-          fresh, new Notice(id, Notice.Kind.REBUILT, account(aside, unsent), now.toEpochMilli()));
+          fresh, new Notice(id, Notice.Kind.REBUILT, account(aside, sends), now.toEpochMilli()));
       fresh.commit();
     }
+    Files.delete(mark);
+    PrivateFiles.syncFolder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  private static String account(Path aside, long unsent) {
+  private static String account(Path aside, Collection<Outgoing> sends) {
+    List<Outgoing> unsent =
+        sends.stream()
+            .filter(it -> !it.isEmpty() && !(it.outcome() instanceof Outcome.Saved))
+            .toList();
+    long messages = unsent.stream().filter(it -> it.intent() instanceof Outgoing.Post).count();
     return """
         This device's store was damaged, and what was left of it is now in %s, for 30 days. Conversations are \
         fetched and checked again. Lost are drafts, what was read here, and any earlier tamper \
-        alarms. Unsent messages found: %d. Check the conversation before you send one again. Any \
-        others are lost, and a send that a program repeats under its id may be posted twice.\
+        alarms. Unsent messages found: %d. Unfinished changes, such as removals: %d. Check the \
+        conversation before you repeat one. Any others are lost, and a send that a program repeats \
+        under its id may be posted twice.\
         """
-        .formatted(aside, unsent);
+        .formatted(aside, messages, unsent.size() - messages);
   }
 
   /** Reads from each end until it meets the damage. */
@@ -120,12 +139,15 @@ public final class Rebuild {
         .filter(_ -> found.id != null)
         .flatMap(box -> Aead.open(dataKey, found.id, box))
         .map(StoredLayouts::decodeOutgoing)
-        .filter(send -> !send.isPending() || send.intent() instanceof Outgoing.Post)
-        .map(
-            send ->
-                send.isPending() && send.stopReason() == null
-                    ? send.asExposed().stoppedFor(Refusal.SUPERSEDED)
-                    : send);
+        .map(send -> send.isPending() ? stopped(send) : send);
+  }
+
+  /** A change carries no id, so an earlier one on the chain could be taken for it. */
+  private static Outgoing stopped(Outgoing send) {
+    if (!(send.intent() instanceof Outgoing.Post)) {
+      return send.settled(Outcome.UNKNOWN);
+    }
+    return send.stopReason() == null ? send.asExposed().stoppedFor(Refusal.SUPERSEDED) : send;
   }
 
   private static Path beside(Path file, String suffix) {

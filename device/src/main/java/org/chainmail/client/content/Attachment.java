@@ -29,6 +29,8 @@ public final class Attachment {
   /** Leaves room for the nonce and the tag. */
   private static final int PLAIN_CHUNK_BYTES = Limits.CHUNK_BYTES - 64;
 
+  private static final byte[] DIGEST = new Encoder().name("digest").toBytes();
+
   private final String name;
   private final String type;
   private final int size;
@@ -49,8 +51,8 @@ public final class Attachment {
   /**
    * Removes a photo's hidden metadata, and encrypts the file under a key of its own. Completes once
    * a majority of replicas has saved every chunk, so a message sent afterwards is never more
-   * durable than its file. Send it within 30 days, or the relay discards the file and will not save
-   * the message.
+   * durable than its file. Send it to that conversation and within 30 days, or the relay discards
+   * the file and will not save the message.
    *
    * @param type a media type, such as "image/png"
    */
@@ -144,6 +146,15 @@ public final class Attachment {
   public Optional<byte[]> open(int number, byte[] box) {
     int expectedBytes = Math.min(PLAIN_CHUNK_BYTES, size - number * PLAIN_CHUNK_BYTES);
     return Aead.open(key, context(number), box).filter(plain -> plain.length == expectedBytes);
+  }
+
+  /** For a digest of the file that is to be kept no longer than its key. */
+  public byte[] sealDigest(Hash digest, RandomGenerator secrets) {
+    return Aead.seal(key, DIGEST, digest.bytes(), secrets);
+  }
+
+  public Optional<Hash> openDigest(byte[] box) {
+    return Aead.open(key, DIGEST, box).map(Hash::of);
   }
 
   private static int chunkCount(int size) {

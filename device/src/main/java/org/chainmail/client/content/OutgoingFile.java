@@ -1,6 +1,7 @@
 package org.chainmail.client.content;
 
 import java.nio.charset.StandardCharsets;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 
 /** A file that is fit to send: within the limits, and without a photo's hidden metadata. */
@@ -13,7 +14,7 @@ public final class OutgoingFile {
   private final byte[] bytes;
 
   /**
-   * Checks and cleans a file. A name of over 255 bytes is shortened.
+   * Checks, copies and cleans a file. A name of over 255 bytes is shortened.
    *
    * @param type a media type, such as "image/png"
    * @throws MalformedException if it is too large, or is a photo that cannot be cleaned
@@ -27,7 +28,7 @@ public final class OutgoingFile {
     }
     this.name = fits(name) ? name : shortened(name);
     this.type = type;
-    this.bytes = Photos.withoutMetadata(bytes);
+    this.bytes = Photos.withoutMetadata(bytes.clone());
   }
 
   /** Its end is kept, where the extension and any date or number usually are. */
@@ -55,6 +56,10 @@ public final class OutgoingFile {
 
   public int size() {
     return bytes.length;
+  }
+
+  public Hash digest() {
+    return Hash.digest(bytes);
   }
 
   byte[] bytes() {

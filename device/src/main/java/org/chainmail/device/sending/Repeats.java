@@ -6,7 +6,6 @@ import org.chainmail.client.Letter;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
-import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.crypto.EpochKey;
@@ -82,7 +81,7 @@ public record Repeats(DeviceStore store) {
   }
 
   /** A file is encrypted afresh each time, and a correction is dated afresh. */
-  static boolean isSame(Payload earlier, Payload asked) {
+  boolean isSame(Payload earlier, Payload asked) {
     if (earlier.equals(asked)) {
       return true;
     }
@@ -96,7 +95,8 @@ public record Repeats(DeviceStore store) {
         && one.isWithdrawn() == other.isWithdrawn()
         && one.patient().equals(other.patient())
         && ImmutableSet.copyOf(one.mentioned()).equals(ImmutableSet.copyOf(other.mentioned()))
-        && one.file().map(Attachment::name).equals(other.file().map(Attachment::name))
-        && one.file().map(Attachment::size).equals(other.file().map(Attachment::size));
+        && one.file().isPresent() == other.file().isPresent()
+        && (one.file().isEmpty()
+            || new FileDigests(store).mayBeSame(one.file().get(), other.file().orElseThrow()));
   }
 }

@@ -352,7 +352,7 @@ final class SendOutcomes {
         && !post.bodies().contains(stored.entry().header().bodyHash())
         && state
             .open(stored.entry())
-            .filter(it -> !Repeats.isSame(it.payload(), post.payload()))
+            .filter(it -> !new Repeats(store).isSame(it.payload(), post.payload()))
             .isPresent();
   }
 

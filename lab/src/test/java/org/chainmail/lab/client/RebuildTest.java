@@ -20,6 +20,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.UnsentChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ class RebuildTest {
     long index = saved(ward.send("give dose", once)).index();
     ann.suspend();
     Send unsent = ward.send("written offline");
+    Send removal = ward.remove(ben.user());
     get(ann.putNote("fills the last pages", new byte[100_000]));
     ann.close();
     try (RandomAccessFile file = new RandomAccessFile(home.resolve("device.db").toFile(), "rw")) {
@@ -51,7 +53,10 @@ class RebuildTest {
         .extracting(Notice::text)
         .singleElement()
         .asString()
-        .contains("Unsent messages found: 1.");
+        .contains("Unsent messages found: 1.", "removals: 1.");
+    assertThat(get(again.unsentChanges()))
+        .extracting(UnsentChange::id)
+        .containsExactly(removal.id());
     eventually(
         () -> get(rebuilt.outcome(unsent.id())).equals(Optional.of(refused(Refusal.SUPERSEDED))));
     assertThat(saved(again.send("give dose", once)).index()).isEqualTo(index);

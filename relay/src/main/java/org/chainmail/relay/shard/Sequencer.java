@@ -355,6 +355,10 @@ final class Sequencer {
       run.reject(Failures.forNow(Failure.Reason.BUSY, "old drafts are being discarded"));
     } else if (run.frame().getChunksCount() > 0 && store.chunks().citesDiscarded(run.frame())) {
       run.reject(Failures.of(Failure.Reason.FILE_GONE, "its file was discarded; upload it again"));
+    } else if (run.frame().getChunksCount() > 0
+        && state.access().charter().restored().isEmpty() // Its files may lie in earlier parts.
+        && store.chunks().citesAbsent(run.frame())) {
+      run.reject(Failures.of(Failure.Reason.FILE_GONE, "its file was never uploaded here"));
     } else {
       Optional<Failure> noRoom = space.refusalOf(Payer.ofRun(run.entries()));
       if (noRoom.isPresent()) {

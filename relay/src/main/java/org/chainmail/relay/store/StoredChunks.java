@@ -68,6 +68,13 @@ public final class StoredChunks {
     return room.get() > 0;
   }
 
+  /** Chunks are kept by conversation, so a file that was uploaded to another is not there. */
+  public boolean citesAbsent(Append run) {
+    ConversationId conversation = Protos.conversation(run.getConversation());
+    return run.getChunksList().stream()
+        .anyMatch(digest -> !isStored(conversation, Protos.hash(digest)));
+  }
+
   public boolean citesDiscarded(Append run) {
     ConversationId conversation = Protos.conversation(run.getConversation());
     return run.getChunksList().stream()

@@ -1,0 +1,69 @@
+package org.chainmail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
+import java.util.List;
+import org.chainmail.cluster.LocalCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What a script is told when it asks again, or from elsewhere. */
+@Tag("release")
+class RepeatsIT extends SharedWard {
+  private static final String ID = "ab".repeat(16);
+
+  @Test
+  void aRepeatIsToldFromAnotherFileAndIsKnownAfterARebuild() throws IOException {
+    ward.enroll("lab", "nurse");
+    String chat = ward.create("lab", "Results", "nurse");
+    String[] send = {"send", chat, "scan", "--file=scan.jpg", "--id=" + ID};
+    writePhoto("41");
+    String saved = ward.as("lab", send).succeeds().out();
+
+    assertThat(ward.as("lab", send).succeeds().out()).isEqualTo(saved);
+    writePhoto("69");
+    assertThat(ward.as("lab", send).exitsWith(Exit.ERROR).err()).contains("another message");
+
+    writePhoto("41");
+    Files.write(ward.home("lab").resolve("device.db"), new byte[1], StandardOpenOption.APPEND);
+    Typed rebuilt = ward.as("lab", send).succeeds();
+    assertThat(rebuilt.err()).contains("was damaged");
+    assertThat(rebuilt.out()).isEqualTo(saved);
+  }
+
+  @Test
+  void aSharedPcKnowsWhatItsUserHasReadAndTakesNoId() throws IOException {
+    ward.enroll("ada", "ben");
+    String chat = ward.create("ada", "Ward 7", "ben");
+    String phrase = ward.as("ada", "spare-key").succeeds().out();
+    String shared =
+        "--shared=http://localhost:"
+            + (LocalCluster.open(ward.dir()).authorityServer().port() + 1)
+            + "/";
+    ward.as("ben", "send", chat, "stop the heparin").succeeds();
+
+    ward.withPhrase(phrase, "read", chat, shared).succeeds();
+    ward.withPhrase(phrase, "send", chat, "stopped", "--strict", shared).succeeds();
+
+    ward.withPhrase(phrase, "teamcall", "Arrest", "Airway", "--id=" + ID, shared)
+        .exitsWith(Exit.USAGE);
+    Typed pipe = ward.withPhrase(phrase, "pipe", shared);
+    pipe.input(
+        List.of(
+            "{'op':'send','conversation':'%s','text':'again','id':'%s'}"
+                .formatted(chat, ID)
+                .replace('\'', '"')));
+    assertThat(pipe.succeeds().out()).contains("could post twice");
+  }
+
+  /** A JPEG with a comment, which is taken out. */
+  private static void writePhoto(String pixels) throws IOException {
+    Files.write(
+        folder.resolve("scan.jpg"),
+        HexFormat.of().parseHex("ffd8fffe00046869ffda0002" + pixels + "ffd9"));
+  }
+}

@@ -27,7 +27,7 @@ A message now remembers which results it has struck out.
 ## What 0.5.0 posted
 
 `OldPostings` takes over an order's standing messages when its next report comes. They count as the earliest, since their times were not kept.
-A repeat across the upgrade is known by its lines, because its heading now says more.
+A repeat across the upgrade is known by its values, because its heading now says more.
 
 ## Costs
 

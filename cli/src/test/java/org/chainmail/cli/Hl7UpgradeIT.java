@@ -21,7 +21,9 @@ class Hl7UpgradeIT {
     String potassium =
         result(1, "NTE|1||Haemolysed\rOBX|1|NM|K||6.9|||HH|||F\rOBX|2|NM|UREA||7||||||F");
     String sodium =
-        result(2, "OBX|1|NM|NA||131||||||F\rOBX|2|NM|G||5||||||F\rOBX|3|NM|G||25||||||F");
+        result(
+            2,
+            "OBX|1|NM|NA||131|mmol/L^millimoles^L|||||F\rOBX|2|NM|G||5||||||F\rOBX|3|NM|G||25||||||F\rOBX|4|NM|CL||99||||||F\rOBX|5|NM|CA||||||||I");
     String correction =
         result(3, "OBX|1|NM|K||4.1||||||C\rOBX|2|NM|NA||137||||||C\rOBX|3|NM|G||6||||||C");
     try (Ward next = new Ward(folder)) {
@@ -55,6 +57,12 @@ class Hl7UpgradeIT {
                   assertThat(it)
                       .containsSubsequence("NA: 137", "G: 25", "ASK THE LAB")
                       .doesNotContain("131"));
+
+      String icu = next.create("alice", "ICU", "lab");
+      try (var listener = new Hl7Listener(next, folder, "--to", icu)) {
+        assertThat(listener.send(result(0, "OBX|1|NM|CL||90||||||P"))).contains("MSA|AA");
+      }
+      assertThat(Ward.texts(next.read("alice", icu))).anyMatch(it -> it.contains("CL: 99"));
     }
   }
 

@@ -29,9 +29,7 @@ public interface Chat {
       UNKNOWN
     }
 
-    /**
-     * @param text empty if it has been erased or withdrawn
-     */
+    /** Its text is empty if it has been erased or withdrawn. */
     record Saved(ConversationId part, Optional<String> text, boolean isCorrected) implements Fate {}
   }
 

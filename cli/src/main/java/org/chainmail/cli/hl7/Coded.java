@@ -41,10 +41,14 @@ record Coded(String whole, List<Fields.Value> parts) {
     return code().contains(" ") || whole.contains(" & ") ? whole : label();
   }
 
-  /** With any other words that it has. */
+  /** With any other words that it has, and with a code that is part of the value, as in "3+". */
   String inFull() {
     Stream<String> others = Stream.of(part(9), part(5)).filter(it -> !label().contains(it));
-    return joined(" ", label(), bracketed(joined("; ", others.distinct())));
+    boolean codeSaysMore =
+        code().matches(part(3).isEmpty() ? ".*[<>=+:%/\\d].*" : ".*[<>=+:%/].*")
+            && !label().startsWith(code());
+    return joined(
+        " ", codeSaysMore ? code() : "", label(), bracketed(joined("; ", others.distinct())));
   }
 
   String code() {

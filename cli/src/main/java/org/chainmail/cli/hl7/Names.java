@@ -3,6 +3,7 @@ package org.chainmail.cli.hl7;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.protocol.Decoder;
@@ -60,9 +61,11 @@ record Names(List<Name> all) {
     if (isEmpty() || other.isEmpty()) {
       return Agreement.UNKNOWN;
     }
-    return equals(other)
-            || (all.stream().anyMatch(it -> other.all.stream().anyMatch(it::matches))
-                && all.stream().noneMatch(it -> isToldApart(it.issuer, other)))
+    if (equals(other)) {
+      return Agreement.SAME;
+    }
+    List<Long> own = issuersUnmatchedIn(other);
+    return own.size() < all.size() && Collections.disjoint(own, other.issuersUnmatchedIn(this))
         ? Agreement.SAME
         : Agreement.DIFFERENT;
   }
@@ -72,9 +75,11 @@ record Names(List<Name> all) {
     return equals(other) ? Agreement.SAME : with(other);
   }
 
-  private boolean isToldApart(long issuer, Names other) {
-    List<Name> theirs = other.all.stream().filter(it -> it.issuer == issuer).toList();
-    return issuer != 0 && !theirs.isEmpty() && theirs.stream().noneMatch(all::contains);
+  private List<Long> issuersUnmatchedIn(Names other) {
+    return all.stream()
+        .filter(it -> other.all.stream().noneMatch(it::matches))
+        .map(Name::issuer)
+        .toList();
   }
 
   static Names read(Decoder in) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.chainmail.cli.hl7.Chat.Fate;
 import org.chainmail.cli.hl7.Draft.Span;
 import org.chainmail.cli.hl7.Result.Stage;
@@ -73,12 +74,10 @@ record OldPostings(Ledger ledger) {
     return wards;
   }
 
-  /** A result's line may since have gained its time or group, in brackets. */
   private static boolean shows(String text, Received report) {
-    List<String> lines = ResultReader.withoutStatus(text).lines().toList();
-    return report.results().stream()
-        .flatMap(it -> ResultReader.withoutStatus(it).lines())
-        .allMatch(it -> lines.contains(it) || lines.contains(it.replaceFirst(" \\([^(]*\\)$", "")));
+    return report.oldValues().stream()
+        .allMatch(
+            it -> Pattern.compile("(?m): " + Pattern.quote(it) + "( |$)").matcher(text).find());
   }
 
   private Fate settledFateOf(Hash cause) throws Rejection, InterruptedException {
@@ -100,7 +99,7 @@ record OldPostings(Ledger ledger) {
     List<Span> spans =
         new ArrayList<>(List.of(span(starts, 0, 1), span(starts, 1, 2), span(starts, 2, first)));
     boolean corrected = lines.get(Piece.TITLE).matches("(CORRECTED|CANCELLED).*");
-    Stage stage = corrected ? Stage.CORRECTED : old.preliminary ? Stage.PRELIMINARY : Stage.FINAL;
+    Stage stage = corrected ? Stage.CORRECTED : old.preliminary ? Stage.PARTIAL : Stage.FINAL;
     List<Result> results = new ArrayList<>();
     Map<Long, Long> unseen = new LinkedHashMap<>();
     int from = 0;
@@ -109,9 +108,14 @@ record OldPostings(Ledger ledger) {
       if (to == old.lines.size() || old.lines.get(to).analyte != analyte) {
         if (analyte != DIVIDER) {
           spans.add(span(starts, first + from, first + to));
+          boolean isPreliminary =
+              lines.subList(first + from, first + to).stream()
+                  .anyMatch(it -> it.endsWith(" preliminary"));
           results.add(
               result(
-                  analyte, stage, old.lines.subList(from, to).stream().anyMatch(Line::critical)));
+                  analyte,
+                  isPreliminary ? Stage.PRELIMINARY : stage,
+                  old.lines.subList(from, to).stream().anyMatch(Line::critical)));
           unseen.merge(analyte, analyte % (1 << COUNT_BITS) - 1, (left, _) -> left - 1);
         }
         from = to;
@@ -148,7 +152,8 @@ record OldPostings(Ledger ledger) {
 
   private static Result result(long analyte, Stage stage, boolean critical) {
     var subject =
-        new Result.Subject(Names.NONE, Names.NONE, Names.NONE, analyte >>> COUNT_BITS, false);
+        new Result.Subject(
+            Names.NONE, Names.NONE, Names.NONE, Names.NONE, analyte >>> COUNT_BITS, false, false);
     return new Result(subject, stage, Result.Effect.GIVES_A_VALUE, critical);
   }
 
@@ -170,6 +175,6 @@ record OldPostings(Ledger ledger) {
         next.test(),
         Names.NONE,
         Names.of(taken),
-        Names.NONE);
+        List.of());
   }
 }

@@ -4,6 +4,7 @@ import static org.chainmail.cli.hl7.Names.Agreement.DIFFERENT;
 import static org.chainmail.cli.hl7.Names.Agreement.SAME;
 import static org.chainmail.cli.hl7.Names.Agreement.UNKNOWN;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Names.Agreement;
@@ -15,6 +16,7 @@ import org.chainmail.protocol.Encoder;
  *
  * @param person the patient's name and birth, which may outlast their number
  * @param parent the result that it follows up, such as an organism
+ * @param sample its numbers, type, site and so on, of which any may be left out
  */
 record Order(
     boolean isTest,
@@ -25,7 +27,7 @@ record Order(
     Names test,
     Names parent,
     Names taken,
-    Names specimen) {
+    List<Names> sample) {
 
   Agreement with(Order other) {
     Agreement who = patientWith(other);
@@ -50,7 +52,9 @@ record Order(
   /** A standing order has one placer's number for all its samples. */
   private Agreement numbersWith(Order other) {
     boolean isOtherSample =
-        taken.with(other.taken) == DIFFERENT || specimen.with(other.specimen) == DIFFERENT;
+        taken.with(other.taken) == DIFFERENT
+            || Streams.zip(sample.stream(), other.sample.stream(), Names::with)
+                .anyMatch(DIFFERENT::equals);
     return switch (filler.with(other.filler)) {
       case SAME -> isOtherSample ? UNKNOWN : SAME;
       case UNKNOWN -> isOtherSample ? DIFFERENT : placer.with(other.placer);
@@ -79,23 +83,21 @@ record Order(
   }
 
   static Order read(Decoder in) {
-    boolean isTest = in.bool();
-    var names = in.list(Names::read).iterator();
     return new Order(
-        isTest,
-        names.next(),
-        names.next(),
-        names.next(),
-        names.next(),
-        names.next(),
-        names.next(),
-        names.next(),
-        names.next());
+        in.bool(),
+        Names.read(in),
+        Names.read(in),
+        Names.read(in),
+        Names.read(in),
+        Names.read(in),
+        Names.read(in),
+        Names.read(in),
+        in.list(Names::read));
   }
 
   void write(Encoder out) {
-    out.bool(isTest)
-        .list(
-            List.of(patient, person, filler, placer, test, parent, taken, specimen), Names::write);
+    out.bool(isTest);
+    List.of(patient, person, filler, placer, test, parent, taken).forEach(it -> it.write(out));
+    out.list(sample, Names::write);
   }
 }

@@ -28,10 +28,15 @@ record OrderSegments(
 
   static List<OrderSegments> in(List<Fields> segments) throws Rejection {
     List<OrderSegments> orders = new ArrayList<>();
+    List<String> general =
+        segments.stream()
+            .takeWhile(it -> !it.name().equals("PID"))
+            .flatMap(it -> notesIn(it).stream())
+            .toList();
     int start = 0;
     for (int i = 1; i <= segments.size(); i++) {
       if (i == segments.size() || segments.get(i).name().equals("PID")) {
-        orders.addAll(ofOnePatient(segments.subList(start, i)));
+        orders.addAll(ofOnePatient(segments.subList(start, i), general));
         start = i;
       }
     }
@@ -41,21 +46,25 @@ record OrderSegments(
     return orders;
   }
 
-  private static List<OrderSegments> ofOnePatient(List<Fields> segments) throws Rejection {
+  private static List<OrderSegments> ofOnePatient(List<Fields> segments, List<String> generalNotes)
+      throws Rejection {
     List<OrderSegments> orders = new ArrayList<>();
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(generalNotes);
     Noted patient = new Noted(segments.getFirst(), notes);
     Optional<Fields> visit = Optional.empty();
     Optional<Fields> control = Optional.empty();
     // What comes before the first order, such as the patient's weight, is shown with it.
     List<Noted> results = new ArrayList<>();
     List<Fields> specimens = new ArrayList<>();
-    for (Fields segment : segments) {
+    for (int i = 0; i < segments.size(); i++) {
+      Fields segment = segments.get(i);
       switch (segment.name()) {
         case "PV1" -> visit = Optional.of(segment);
         case "ORC" -> {
-          control = Optional.of(segment);
-          notes = new ArrayList<>();
+          if (leadsToARequest(segments.subList(i + 1, segments.size()))) {
+            control = Optional.of(segment);
+            notes = new ArrayList<>();
+          }
         }
         case "OBR" -> {
           requireAPatient(patient.fields);
@@ -76,24 +85,34 @@ record OrderSegments(
         case "OBX" -> {
           notes = new ArrayList<>();
           results.add(new Noted(segment, notes));
-          control = Optional.empty();
         }
         case "SPM" -> {
           specimens.add(segment);
           notes = orders.isEmpty() ? notes : orders.getLast().request.notes;
         }
-        case "NTE" -> notes.addAll(segment.whole(3));
-        default -> {
-          if (Segments.isUnknown(segment)) {
-            notes.add(segment.asItCame());
-          }
-        }
+        default -> notes.addAll(notesIn(segment));
       }
     }
     if (orders.isEmpty() && !results.isEmpty()) {
       throw Rejection.error("an OBX segment comes before its OBR");
     }
     return orders;
+  }
+
+  private static List<String> notesIn(Fields segment) {
+    if (segment.name().equals("NTE")) {
+      return segment.whole(3);
+    }
+    return Segments.isUnknown(segment) ? List.of(segment.asItCame()) : List.of();
+  }
+
+  /** Some senders put an ORC after its OBR. */
+  private static boolean leadsToARequest(List<Fields> rest) {
+    return rest.stream()
+        .map(Fields::name)
+        .filter(List.of("OBR", "OBX", "ORC")::contains)
+        .findFirst()
+        .equals(Optional.of("OBR"));
   }
 
   private static void requireAPatient(Fields first) throws Rejection {

@@ -8,6 +8,7 @@ import static org.chainmail.cli.hl7.Phrases.joined;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Fields.Value;
 import org.chainmail.cli.hl7.Result.Effect;
@@ -71,6 +72,7 @@ final class ReportReader {
         order.visit().map(it -> it.first(3).component(1).name()).orElse(""),
         new Report.Facts(identity(), reported, sent, corrected, preliminary, facts),
         oldKeys(),
+        results.stream().map(ResultReader::oldValue).toList(),
         words);
   }
 
@@ -148,6 +150,10 @@ final class ReportReader {
     return joined(
         "\n",
         joined("\n", specimens().distinct().map(it -> after("Specimen: ", it))),
+        after("Clinical details: ", joined(", ", request.whole(13).stream())),
+        after(
+            "Collector's note: ",
+            joined(", ", request.repeats(39).stream().map(it -> Coded.of(it).inFull()))),
         order.patient().notesAsShown(),
         order.request().notesAsShown());
   }
@@ -191,10 +197,25 @@ final class ReportReader {
         Names.of(
             firstOf(joined("|", Coded.within(link.component(1)).code(), link.get(2)), link.text())),
         Names.of(taken()),
-        order.specimens().stream()
-            .flatMap(it -> it.first(2).components().stream())
-            .map(it -> Names.of(it.text()))
-            .reduce(Names.of(request.first(15).text()), Names::and));
+        sample());
+  }
+
+  /** An organism that has no group is known only by its name. */
+  private List<Names> sample() {
+    Value link = request.first(26);
+    return List.of(
+        Names.of(link.get(2).isEmpty() ? link.get(3) : ""),
+        Names.of(request.first(15).text()),
+        ofSpecimens(it -> it.first(2).get(1)),
+        ofSpecimens(it -> it.first(2).get(2)),
+        ofSpecimens(it -> Coded.of(it.first(4)).label()),
+        ofSpecimens(
+            it -> joined(" ", Coded.of(it.first(8)).label(), Coded.of(it.first(9)).label())),
+        ofSpecimens(it -> Times.shown(it.get(17))));
+  }
+
+  private Names ofSpecimens(Function<Fields, String> trait) {
+    return Names.of(joined("|", order.specimens().stream().map(trait).sorted()));
   }
 
   private List<String> oldKeys() {

@@ -31,22 +31,38 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
    * @param oldCode what release 0.5.0 knew it by
    * @param hasSuffix whether its code has a second part, which that release did not see
    */
-  record Subject(Names code, Names group, Names taken, long oldCode, boolean hasSuffix) {
-    static final Subject NONE = new Subject(Names.NONE, Names.NONE, Names.NONE, 0, false);
+  record Subject(
+      Names code,
+      Names name,
+      Names group,
+      Names taken,
+      long oldCode,
+      boolean hasSuffix,
+      boolean isProse) {
+    static final Subject NONE =
+        new Subject(Names.NONE, Names.NONE, Names.NONE, Names.NONE, 0, false, false);
   }
 
   static Result read(Decoder in) {
     return new Result(
-        new Subject(Names.read(in), Names.read(in), Names.read(in), in.u64(), in.bool()),
+        new Subject(
+            Names.read(in),
+            Names.read(in),
+            Names.read(in),
+            Names.read(in),
+            in.u64(),
+            in.bool(),
+            in.bool()),
         in.choice(List.of(Stage.values())),
         in.choice(List.of(Effect.values())),
         in.bool());
   }
 
   void write(Encoder out) {
-    List.of(subject.code, subject.group, subject.taken).forEach(it -> it.write(out));
+    List.of(subject.code, subject.name, subject.group, subject.taken).forEach(it -> it.write(out));
     out.u64(subject.oldCode)
         .bool(subject.hasSuffix)
+        .bool(subject.isProse)
         .u8(List.of(Stage.values()).indexOf(stage))
         .u8(List.of(Effect.values()).indexOf(effect))
         .bool(critical);

@@ -8,6 +8,7 @@ import static org.chainmail.cli.hl7.Phrases.joined;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Fields.Value;
@@ -29,6 +30,7 @@ final class ResultReader {
   private static final Set<String> PROSE = Set.of("TX", "FT");
   private static final Map<String, String> VOID =
       Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
+  private static final String CONFIRMED = "now final, with the value sent before";
   private static final String NO_VALUE = "no value";
 
   private final OrderSegments.Noted noted;
@@ -77,10 +79,12 @@ final class ResultReader {
     return new Result(
         new Result.Subject(
             code.isEmpty() ? Names.of("unnamed") : code,
+            Names.of(result.first(3).get(2)),
             Names.of(group()),
             Names.of(taken()),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
-            oldCode.size() > 1),
+            oldCode.size() > 1,
+            PROSE.contains(result.get(2))),
         stage,
         effect,
         isCritical());
@@ -92,7 +96,7 @@ final class ResultReader {
             " ",
             VOID.getOrDefault(status, ""),
             firstOf(Coded.of(result.first(3)).label(), "Unnamed result") + ":",
-            onlyConfirms() ? "now final, with the value sent before" : value(),
+            onlyConfirms() ? CONFIRMED : value(),
             Coded.of(result.first(6)).asUnit(),
             bracketed(after("range ", String.join(", ", result.whole(7)))),
             joined(
@@ -110,10 +114,19 @@ final class ResultReader {
   }
 
   String value() {
+    return value(Coded::inFull);
+  }
+
+  /** As release 0.5.0 put it. */
+  String oldValue() {
+    return onlyConfirms() ? CONFIRMED : value(Coded::label);
+  }
+
+  private String value(Function<Coded, String> words) {
     String value =
         switch (result.get(2)) {
           case "ED", "RP" -> "[a document, which is not shown here]";
-          case "CE", "CWE", "CNE", "CF" -> joined(", ", coded(5).map(Coded::inFull));
+          case "CE", "CWE", "CNE", "CF" -> joined(", ", coded(5).map(words));
           case "SN" ->
               joined(
                   ", ",

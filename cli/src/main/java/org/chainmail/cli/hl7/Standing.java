@@ -6,7 +6,9 @@ import static org.chainmail.cli.hl7.Names.Agreement.SAME;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Names.Agreement;
@@ -48,6 +51,18 @@ final class Standing {
     CONTRADICTS
   }
 
+  private record Kind(Order order, Subject subject) {
+    static Kind of(Entry entry) {
+      return new Kind(orderOf(entry), entry.result.subject());
+    }
+
+    boolean isOneWith(Kind other) {
+      boolean isImported = subject.code().isEmpty() || other.subject.code().isEmpty();
+      return order.with(other.order) == SAME
+          && (isImported || agreement(subject, other.subject) == SAME);
+    }
+  }
+
   private record Twins(Hash message, Order order, Subject subject) {}
 
   /**
@@ -61,6 +76,7 @@ final class Standing {
   private final Map<Piece, String> values = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
   private final Set<Piece> critical = new HashSet<>();
+  private final Set<Piece> hasReplaced = new HashSet<>();
   private final Set<Piece> inDoubt = new HashSet<>();
   private final Map<Piece, Piece> replacements = new HashMap<>();
   private final SetMultimap<Hash, Hash> bearsOn = HashMultimap.create();
@@ -71,22 +87,15 @@ final class Standing {
     reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
     words.forEach((piece, text) -> values.put(piece, ResultReader.withoutStatus(text)));
     values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
-    ListMultimap<Long, Entry> byCode = ArrayListMultimap.create();
     List<Entry> entries = entries();
-    for (Entry entry : entries) {
-      if (entry.result.critical()) {
-        critical.add(entry.piece);
-      }
-      List<Long> codes = codesOf(entry.result.subject());
-      switch (entry.result.effect()) {
-        case GIVES_A_VALUE, VOIDS ->
-            weigh(entry, codes.stream().flatMap(it -> byCode.get(it).stream()).toList());
-        case CANCELS_THE_ORDER -> cancel(entry, entries);
-        case LEAVES_ALL -> {}
-      }
-      codes.forEach(code -> byCode.put(code, entry));
-    }
+    entries.stream().filter(it -> it.result.critical()).forEach(it -> critical.add(it.piece));
+    weighEach(entries, this::replace);
     entries.stream().filter(Standing::onlyAnnounces).forEach(it -> overtake(it, entries));
+    doubtWhatGaveWayToNothing();
+    weighEach(entries, this::doubt);
+    entries.stream()
+        .filter(it -> it.result.effect() == Effect.CANCELS_THE_ORDER)
+        .forEach(it -> cancel(it, entries));
   }
 
   /** Oldest first. */
@@ -136,28 +145,64 @@ final class Standing {
         && later.facts().order().with(earlier.facts().order()) == SAME;
   }
 
-  private void weigh(Entry later, List<Entry> earlier) {
-    Map<Hash, Agreement> orders = new HashMap<>();
-    ListMultimap<Bearing, Entry> found = ArrayListMultimap.create();
-    for (Entry other : earlier) {
-      Agreement order =
-          orders.computeIfAbsent(other.report.id(), _ -> orderOf(later).with(orderOf(other)));
-      found.put(bearing(later, other, order), other);
+  /** Gives each result that can replace another, with what it does to those before it. */
+  private void weighEach(
+      List<Entry> entries, BiConsumer<Entry, ListMultimap<Bearing, Entry>> judge) {
+    ListMultimap<Long, Entry> byCode = ArrayListMultimap.create();
+    for (Entry later : entries) {
+      List<Long> codes = codesOf(later.result.subject());
+      if (later.result.effect() == Effect.GIVES_A_VALUE || later.result.effect() == Effect.VOIDS) {
+        Map<Hash, Agreement> orders = new HashMap<>();
+        ListMultimap<Bearing, Entry> found = ArrayListMultimap.create();
+        for (Entry other : Iterables.concat(Lists.transform(codes, byCode::get))) {
+          Agreement order =
+              orders.computeIfAbsent(other.report.id(), _ -> orderOf(later).with(orderOf(other)));
+          found.put(bearing(later, other, order), other);
+        }
+        found.removeAll(Bearing.NONE);
+        judge.accept(later, found);
+      }
+      codes.forEach(code -> byCode.put(code, later));
     }
-    found.removeAll(Bearing.NONE);
-    if (found.containsKey(Bearing.REPLACES)) {
+  }
+
+  /** If it fits results that are not of one thing, it replaces only those that it names exactly. */
+  private void replace(Entry later, ListMultimap<Bearing, Entry> found) {
+    List<Entry> fitting = found.get(Bearing.REPLACES);
+    List<Kind> kinds =
+        fitting.stream().filter(it -> stands(it.piece)).map(Kind::of).distinct().toList();
+    boolean areOneThing = kinds.stream().allMatch(one -> kinds.stream().allMatch(one::isOneWith));
+    for (Entry earlier : fitting) {
+      if (areOneThing || Kind.of(earlier).equals(Kind.of(later))) {
+        bearsOn.put(later.report.id(), earlier.report.id());
+        // Twins replace together.
+        if (stands(earlier.piece) || inPlaceOf(earlier.piece).report().equals(later.report.id())) {
+          replacements.put(earlier.piece, later.piece);
+          hasReplaced.add(later.piece);
+        }
+      }
+    }
+  }
+
+  private void doubt(Entry later, ListMultimap<Bearing, Entry> found) {
+    if (hasReplaced.contains(later.piece)) {
       found.removeAll(Bearing.MAY_BE_MEANT);
     }
-    found.forEach(
-        (bearing, other) -> {
-          if (bearing == Bearing.REPLACES) {
-            replacements.put(other.piece, later.piece);
-          } else if (stands(other.piece)) {
-            inDoubt.add(other.piece);
-            inDoubt.add(later.piece);
-          }
-          bearsOn.put(later.report.id(), other.report.id());
-        });
+    for (Entry earlier : found.values()) {
+      if (stands(earlier.piece)) {
+        inDoubt.add(earlier.piece);
+        inDoubt.add(later.piece);
+        bearsOn.put(later.report.id(), earlier.report.id());
+      }
+    }
+  }
+
+  /** What replaced them has been withdrawn or erased, and so cannot be shown in their place. */
+  private void doubtWhatGaveWayToNothing() {
+    List<Piece> orphans =
+        replacements.keySet().stream().filter(it -> !values.containsKey(inPlaceOf(it))).toList();
+    orphans.forEach(replacements::remove);
+    inDoubt.addAll(orphans);
   }
 
   private Bearing bearing(Entry later, Entry earlier, Agreement order) {
@@ -169,17 +214,28 @@ final class Standing {
       return Bearing.NONE;
     }
     Agreement subject = agreement(later.result.subject(), earlier.result.subject());
+    boolean mayReplace =
+        later.report.facts().corrected()
+            || rise > 0
+            || (rise == 0 && later.result.stage() != Stage.FINAL);
     if (subject == DIFFERENT) {
-      return Bearing.NONE;
+      return mayReplace && areLinesOfOneText(later.result.subject(), earlier.result.subject())
+          ? Bearing.IS_ONE_OF_SEVERAL
+          : Bearing.NONE;
     }
     boolean isCertain = order == SAME && subject == SAME;
-    if (rise < 0 || (rise == 0 && later.result.stage() == Stage.FINAL)) {
+    if (!mayReplace) {
       return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
     }
     if (!isCertain) {
       return Bearing.MAY_BE_MEANT;
     }
     return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
+  }
+
+  /** Their groups may only number them, so a shorter text may be meant to replace them all. */
+  private static boolean areLinesOfOneText(Subject later, Subject earlier) {
+    return later.isProse() && earlier.isProse() && later.code().with(earlier.code()) == SAME;
   }
 
   private static Agreement agreement(Subject later, Subject earlier) {
@@ -190,8 +246,10 @@ final class Standing {
       return DIFFERENT;
     }
     Agreement group = later.group().withOptional(earlier.group());
-    // Some laboratories give the time of the sample there, and some that of the measurement.
-    return group == SAME && later.taken().with(earlier.taken()) == DIFFERENT
+    // Some laboratories date a result by its sample, and some by its measurement.
+    return group == SAME
+            && (later.taken().with(earlier.taken()) == DIFFERENT
+                || later.name().with(earlier.name()) == DIFFERENT)
         ? Agreement.UNKNOWN
         : group;
   }

@@ -84,11 +84,14 @@ final class WardView {
     List<Report> sentHere =
         standing.reports().stream().filter(it -> addressed.contains(it.id())).toList();
     Set<Hash> known = Sets.union(addressed, reportsOf(seen));
+    // Release 0.5.0 made a report of its own for each ward that it sent one to.
+    boolean hasOldCopy = sentHere.stream().anyMatch(Report::isImported);
     List<Report> due = new ArrayList<>();
     List<Report> rest = new ArrayList<>();
     for (Report report : standing.reports()) {
       boolean cameBefore =
-          !report.isImported() && sentHere.stream().anyMatch(it -> Standing.precedes(report, it));
+          !(report.isImported() && hasOldCopy)
+              && sentHere.stream().anyMatch(it -> Standing.precedes(report, it));
       (known.contains(report.id()) || cameBefore ? due : rest).add(report);
     }
     for (int i = 0; i < due.size(); i++) {

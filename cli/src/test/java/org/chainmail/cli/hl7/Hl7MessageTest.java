@@ -21,6 +21,18 @@ class Hl7MessageTest {
   private static final String OBR = "OBR|1||A1002|UE^Electrolytes|||202701080830\r";
 
   @Test
+  void aNoteIsShownWhereverItStands() throws Rejection {
+    String message =
+        MSH
+            + "NTE|1||First\r"
+            + PID
+            + OBR
+            + "ORC|RE\rNTE|1||Second\rOBX|1|NM|K||4\rORC|RE\rNTE|1||Third";
+
+    assertThat(read(message).getFirst().text()).containsSubsequence("First", "Second", "Third");
+  }
+
+  @Test
   void eachOrderOfEachPatientIsAReportOfItsOwn() throws Rejection {
     List<Received> reports =
         read(
@@ -69,6 +81,7 @@ class Hl7MessageTest {
           CWE|X||^^^NMEN^Neisseria meningitidis^L => X: Neisseria meningitidis
           CWE|X||^^^^^^^^Candida auris => X: Candida auris
           CWE|X||1^Detected^L^^^^^^Detected, weakly => X: Detected (Detected, weakly)
+          CE|X||>^100000~3+^Large^L => X: > 100000, 3+ Large
           CE|X||^cocci & rods => X: cocci & rods
           CE|X||ECO^E. coli >10^5 CFU/mL => X: ECO^E. coli >10^5 CFU/mL
           NM|^^^LI^Lithium^L||4.1|^^^mmol/L||^^^HH => Lithium: 4.1 mmol/L HH CRITICAL

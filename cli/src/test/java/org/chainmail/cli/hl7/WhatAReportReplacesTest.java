@@ -32,6 +32,12 @@ class WhatAReportReplacesTest extends Laboratory {
           |K||; |K|1|; |K|2|; stands
           |K||; |K||; |K|2|; in doubt
           |K||; |K^^L||; |2823-3^K^LN^K^^L||; replaced
+          |K||; |F^^^2345-7^^LN||; |H2^^^2345-7^^LN||; stands
+          |K||; |G^Fasting||; |G^After two hours||; in doubt
+          ¶OBX; |ORG^^Klebsiella¶OBX; |ORG^^E. coli¶OBX; in doubt
+          ¶OBX; ¶SPM|1|P1^S1¶OBX; ¶SPM|1|P1^S2¶OBX; in doubt
+          ¶OBX; ¶SPM|1|||CSF¶OBX; ¶SPM|1|||BLD¶OBX; in doubt
+          ¶OBX; ¶SPM|1|P1^S1||CSF¶OBX; ¶OBX; replaced
           ¶OBX; |ORG^1¶OBX; |ORG^2¶OBX; stands
           """)
   void aCorrectionStrikesOutOnlyWhatItCertainlyNames(
@@ -50,6 +56,49 @@ class WhatAReportReplacesTest extends Laboratory {
 
   private static String rewritten(String message, String part, String with) {
     return message.replace('\r', '¶').replace(part, with).replace('¶', '\r');
+  }
+
+  @Test
+  void aCorrectionThatFitsAWholeSeriesStrikesNoneOfIt() throws Exception {
+    post(
+        report(1, "F", "G||5.0||||||F|||202701080700", "G||1.9||||||F|||202701080800"),
+        report(2, "C", "G||5.4"));
+
+    assertThat(standing()).contains("5.0", "1.9", "5.4" + DOUBT);
+  }
+
+  @Test
+  void aPendingLineHidesNoDoubtAndACorrectionCanGoBackToOne() throws Exception {
+    post(
+        report(1, "I", "K||||||||I"),
+        report(2, "F", "K||6.9||||||F|||202701080902", "NA||120"),
+        report(3, "C", "K||4.1||||||C|||202701080903"));
+    assertThat(standing()).containsSubsequence("4.1", DOUBT, "6.9", DOUBT);
+
+    post(report(4, "C", "NA||||||||I"));
+    assertThat(standing()).doesNotContain("120");
+  }
+
+  @Test
+  void theLinesThatAShorterTextLeavesAreInDoubt() throws Exception {
+    post(
+        report(1, "F", "T|1|Chest", "T|2|Pneumothorax").replace("|NM|", "|TX|"),
+        report(2, "C", "T|1|Normal").replace("|NM|", "|TX|"));
+    assertThat(standing()).contains("Pneumothorax" + DOUBT);
+
+    post(report(3, "C", "T|1|Chest", "T|2|Clear").replace("|NM|", "|TX|"));
+    assertThat(standing()).doesNotContain("Pneumothorax", DOUBT);
+  }
+
+  @Test
+  void aResultWhoseCorrectionWasWithdrawnStandsInDoubt() throws Exception {
+    post(report(2, "C", "K||6.9").replace("7N", "Porters"));
+    chat.withdrawn.add(chat.saved.getLast().id());
+
+    post(report(1, "F", "K||4.1"));
+
+    assertThat(standing()).contains("4.1" + DOUBT);
+    assertThat(standingIn("Porters")).isEmpty();
   }
 
   @Test

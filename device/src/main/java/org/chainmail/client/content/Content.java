@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
@@ -208,7 +207,7 @@ public record Content(
   /** For a correction that has just this patient and these mentions, and keeps no others. */
   public Content taggedOnly(Optional<Patient> patient, Collection<UserId> users) {
     Content tagged =
-        Set.copyOf(users).equals(Set.copyOf(mentioned())) ? this : with(Mentions.of(users));
+        Mentions.of(users).equals(Mentions.of(mentioned())) ? this : with(Mentions.of(users));
     return patient.equals(patient())
         ? tagged
         : tagged.with(patient.map(Patient::toExtension).orElse(NO_PATIENT));

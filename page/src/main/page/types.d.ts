@@ -204,6 +204,9 @@ interface Leg {
   text: string;
   called: Person[];
   coming: Person[];
+  /** Those who are called, and are not known to have been woken. */
+  unwoken: Person[];
+  withdrawn: boolean;
   /** Why the role was not called. */
   failure?: string;
 }
@@ -372,7 +375,7 @@ interface Reader {
 /** News of the user's own devices, shown until it is dismissed. */
 interface Notice {
   id: string;
-  kind: "new-device" | "rebuilt" | "unsent" | "made-room";
+  kind: "new-device" | "rebuilt" | "unsent" | "made-room" | "called";
   text: string;
   at: number;
 }

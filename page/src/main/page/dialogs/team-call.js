@@ -4,11 +4,9 @@ import { html, live, nothing, repeat } from "../lit.js";
 import { Lookup } from "../lookup.js";
 import { go } from "../navigation.js";
 import { icon, inputOf, submitting } from "../parts.js";
-import { reachOf } from "../reach.js";
 import { redraw, state } from "../state.js";
 import { counted, moment, names } from "../words.js";
 import { closeDialog, showDialog, work } from "./dialog.js";
-import { stageTag } from "./message-info.js";
 
 const POLL_MS = 700;
 
@@ -18,8 +16,8 @@ export function teamCall() {
   const lookup = new Lookup((text) => device.roles(text));
   /** @type {Map<string, Role>} */
   const chosen = new Map();
-  /** @type {TeamCall | undefined} */
-  let last;
+  /** @type {TeamCall[]} */
+  let earlier = [];
   let text = "";
   /** @param {Role} role */
   const flip = (role) => {
@@ -33,8 +31,8 @@ export function teamCall() {
     });
   void lookup.ask("");
   device.teamCalls().then(
-    ([newest]) => {
-      last = newest;
+    (all) => {
+      earlier = all.filter(({ legs }, age) => age === 0 || legs.some(({ called }) => called.length > 0));
       redraw();
     },
     () => {},
@@ -84,8 +82,8 @@ export function teamCall() {
             )}
             ${listed.length > 0 ? nothing : html`<li class="hint" role="status">${lookup.answer ? "No role by that name." : lookup.problem || "Looking…"}</li>`}
           </ul>
+          ${earlier.length > 0 ? html`<div class="stack">${earlier.map(earlierCall)}</div>` : nothing}
           <div class="buttons end">
-            ${last ? earlierCall(last) : nothing}
             <button class="button primary" ?disabled=${chosen.size === 0}>Call ${counted(chosen.size, "role")}</button>
           </div>
         </form>
@@ -123,23 +121,30 @@ function whoIsComing(id) {
 }
 
 /** @param {Leg} leg @param {string} [heading] the words that all roles have, unless only some were corrected */
-function leg({ role, conversation, index, text, called, coming, failure }, heading) {
+function leg(leg, heading) {
+  const { role, conversation, text } = leg;
   const open = () => {
     closeDialog();
     if (conversation) go(conversation);
   };
-  const [first] = called;
-  const standing = failure
-    ? html`<small class="reach not-woken">Not called: ${failure}.${conversation ? "" : " Phone them."}</small>`
-    : !conversation
-      ? html`<small>Sending…</small>`
-      : coming.length > 0
-        ? html`<small class="coming">${icon("check")} Coming: ${names(coming)}</small>`
-        : html`<small>
-            Calling ${names(called)} ${first && called.length === 1 ? stageTag(reachOf(conversation, index), first) : nothing}
-          </small>`;
   return html`<li>
-    <span><b><bdi>${role}</bdi></b>${text && text !== heading ? html`<small><bdi>${text}</bdi></small>` : nothing}${standing}</span>
+    <span><b><bdi>${role}</bdi></b>${text && text !== heading ? html`<small><bdi>${text}</bdi></small>` : nothing}${standing(leg)}</span>
     ${conversation ? html`<span class="buttons"><button class="button small" aria-label="Open ${role}" @click=${open}>Open</button></span>` : nothing}
   </li>`;
+}
+
+/** @param {Leg} leg */
+function standing({ conversation, called, coming, unwoken, withdrawn, failure }) {
+  const toPhone =
+    unwoken.length > 0
+      ? html`<small class="reach not-woken" role="alert">Not woken: ${names(unwoken)}. Phone them.</small>`
+      : nothing;
+  const waiting = called.length > 0 ? `Waiting for ${names(called)} to acknowledge.` : nothing;
+  if (withdrawn) return html`<small>Withdrawn. ${waiting}</small>${toPhone}`;
+  if (failure)
+    return html`<small class="reach not-woken">Not called: ${failure}.${conversation ? "" : " Phone them."}</small>`;
+  if (!conversation) return html`<small>Sending…</small>`;
+  if (coming.length > 0)
+    return html`<small class="coming">${icon("check")} Coming: ${names(coming)}</small><small>${waiting}</small>${toPhone}`;
+  return called.length > 0 ? html`<small>Calling ${names(called)}</small>${toPhone}` : html`<small>You have reached them.</small>`;
 }

@@ -24,6 +24,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.GoOffDuty;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
@@ -150,6 +151,50 @@ class PagingTest {
 
     await().atMost(60, SECONDS).until(() -> report(alice).getPagedCount() > 0);
     assertThat(pages).hasSize(1);
+  }
+
+  @Test
+  void aSendWhoseSenderFallsSilentKeepsCallingThoseWhoHaveNotAnsweredUntilItIsSettled()
+      throws Exception {
+    Signer bob = hospital.device("bob");
+    ask(
+        alice,
+        Wake.newBuilder()
+            .addArmed(Wake.Armed.newBuilder().setSend(MESSAGE).addUsers("cleo").addUsers("bob")));
+    Signer cleo = hospital.device("cleo");
+    ask(cleo, Wake.newBuilder().addAnswered(MESSAGE));
+
+    await().atMost(60, SECONDS).until(() -> report(alice).getPagedList().contains("bob"));
+    assertThat(callsOn(cleo)).isZero();
+
+    ask(alice, Wake.newBuilder().addSettled(MESSAGE));
+    assertThat(callsOn(bob)).isZero();
+  }
+
+  @Test
+  void damagedNotesStopNeitherTheAuthorityNorOtherCalls() throws Exception {
+    Signer bob = hospital.device("bob");
+    summon("bob");
+    for (String kind : List.of("summonses", "summoned", "calls", "armed", "attention")) {
+      Files.write(hospital.folder().resolve(kind).resolve(Hash.ZERO.toString()), new byte[] {15});
+    }
+
+    hospital.restart();
+
+    assertThat(callsOn(bob)).isOne();
+    assertThat(
+            hospital
+                .ask(
+                    bob, AuthorityRequest.newBuilder().setGoOffDuty(GoOffDuty.getDefaultInstance()))
+                .hasAttention())
+        .isTrue();
+  }
+
+  private int callsOn(Signer device) throws IOException {
+    return hospital
+        .ask(device, AuthorityRequest.newBuilder().setOwnSummonses(true))
+        .getSummonses()
+        .getOpenCount();
   }
 
   private Signer subscribed(String user) throws Exception {

@@ -132,12 +132,25 @@ final class TeamCallCommand extends DeviceAction {
   }
 
   private static String describe(TeamCall.Leg leg) {
+    String called = Joiner.on(", ").join(leg.called());
+    String toPhone =
+        leg.unwoken().isEmpty()
+            ? ""
+            : ". PHONE those who could not be woken: " + Joiner.on(", ").join(leg.unwoken());
+    String waiting =
+        called.isEmpty() ? "" : ", and waiting for " + called + " to acknowledge" + toPhone;
+    if (leg.isWithdrawn()) {
+      return "withdrawn" + waiting;
+    }
     if (leg.call().isEmpty() || leg.failure().isPresent()) {
       return leg.failure().map(why -> "NOT CALLED: " + why).orElse("not sent yet");
     }
+    if (leg.isCalledOff()) {
+      return "you have reached them";
+    }
     return leg.coming().isEmpty()
-        ? "calling " + Joiner.on(", ").join(leg.called())
-        : "coming: " + Joiner.on(", ").join(leg.coming());
+        ? "calling " + called + toPhone
+        : "coming: " + Joiner.on(", ").join(leg.coming()) + waiting;
   }
 
   static JsonObject json(TeamCall.Leg leg) {
@@ -146,6 +159,7 @@ final class TeamCallCommand extends DeviceAction {
         .put("conversation", leg.call().map(Message::conversation).orElse(null))
         .put("index", leg.call().map(Message::index).orElse(null))
         .put("called", leg.called())
+        .put("not_woken", leg.unwoken())
         .put("coming", leg.coming())
         .put("failure", leg.failure().orElse(null));
   }

@@ -17,6 +17,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     MADE_ROOM,
     /** For the records keeper: an admin has ordered messages erased, which a hold would stop. */
     ERASURE,
+    /** The user was woken for an urgent message that this device could not show. */
+    CALLED,
     /**
      * For an admin: a restore has left someone with the lesser of two rights, and she must choose.
      */

@@ -22,7 +22,8 @@ record CallStatements(DeviceParts parts) {
     CallState call = annotations.callOf(message);
     Wake.Builder statement = ofItsRole(message, annotations);
     if (call.over()) {
-      return statement.addAnswered(Protos.bytes(message.hash())).build();
+      Wakes.namesOf(message).forEach(name -> statement.addAnswered(Protos.bytes(name)));
+      return statement.build();
     }
     return statement
         .addSummonses(
@@ -55,11 +56,17 @@ record CallStatements(DeviceParts parts) {
         .ifPresent(
             standing ->
                 statement.addCalls(Called.corrected(duty.role(), message.hash(), standing.hash())));
-    return statement.addCalls(Wakes.call(duty.role(), message.hash(), Wake.Call.Stage.ANSWERED));
+    Wakes.namesOf(message)
+        .forEach(
+            name -> statement.addCalls(Wakes.call(duty.role(), name, Wake.Call.Stage.ANSWERED)));
+    return statement;
   }
 
   /** That this user is to be left alone, until a later statement names them. */
   Wake withdrawalFrom(Summons call) {
+    if (call.getConversation().isEmpty()) { // It goes by its send, and no statement names that.
+      return Wake.newBuilder().addAnswered(call.getMessage()).build();
+    }
     ConversationId part = Protos.conversation(call.getConversation());
     return Wake.newBuilder()
         .addSummonses(

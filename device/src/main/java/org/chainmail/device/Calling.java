@@ -38,7 +38,7 @@ record Calling(
         || content.corrects().isPresent()
         || content.isAcknowledgement()
         || !content.mentioned().isEmpty()
-        || !content.cites().map(called::remarked).orElse(List.of()).isEmpty();
+        || !content.cites().map(called::passedOn).orElse(List.of()).isEmpty();
   }
 
   /** Once the step has shown what it verified, since a correction can keep another's urgency. */
@@ -108,29 +108,33 @@ record Calling(
 
   private void addWithoutUrgency(Wakes wakes) {
     List<Wake.Call> calls = new ArrayList<>();
-    content
-        .cites()
-        .filter(cited -> !content.isAcknowledgement() || counts(cited))
-        .ifPresent(cited -> calls.addAll(called.remarked(cited)));
-    content.corrects().ifPresent(cited -> calls.addAll(called.withdrawn(cited.hash())));
+    Wake.Builder more = Wake.newBuilder();
+    if (content.isAcknowledgement()) {
+      for (Hash name : answered(content.cites().orElseThrow())) {
+        calls.addAll(called.ended(name));
+        more.addAnswered(Protos.bytes(name));
+      }
+    }
+    content.cites().ifPresent(cited -> calls.addAll(called.passedOn(cited)));
+    content.corrects().ifPresent(cited -> calls.addAll(called.ended(cited.hash())));
     if (!calls.isEmpty()) {
       wakes.add(List.of(), calls, List.of());
     }
-    Wake.Builder more = Wake.newBuilder();
-    content
-        .cites()
-        .filter(cited -> content.isAcknowledgement() && counts(cited))
-        .ifPresent(cited -> more.addAnswered(Protos.bytes(cited.hash())));
     content.mentioned().stream()
         .filter(user -> called.access().isMember(user) && !user.equals(called.author()))
         .forEach(user -> more.addMentioned(user.name()));
     addAtLevelTwo(wakes, more.build());
   }
 
-  /**
-   * Readers count nobody's answer to their own call, unless they say that they have reached people.
-   */
-  private boolean counts(Citation cited) {
-    return content.extensions().contains(CallState.REACHED) || !part.isBy(called.author(), cited);
+  /** Readers count nobody's answer to their own call, unless it says that people were reached. */
+  private List<Hash> answered(Citation cited) {
+    Message call = part.find(cited).orElse(null);
+    if (call == null) {
+      return List.of(cited.hash());
+    }
+    return call.author().equals(called.author())
+            && !content.extensions().contains(CallState.REACHED)
+        ? List.of()
+        : Wakes.namesOf(call);
   }
 }

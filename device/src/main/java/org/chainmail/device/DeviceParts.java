@@ -89,6 +89,7 @@ final class DeviceParts {
   final BackgroundWork background;
   final WardParts wardParts;
   final Attention attention = new Attention(this);
+  final Unwoken unwoken = new Unwoken(this);
   private final AuthorityQuestions authority;
 
   DeviceParts(Setup setup, Host host) {
@@ -129,6 +130,7 @@ final class DeviceParts {
             () -> new ArchiveLookups(steps, requests, revocations, news::onArchivedRevocations));
     revocations.onLacking(positions -> archiveLookups.get().want(positions));
     revocations.onLearned(attention::tellRelay);
+    revocations.onLearned(new VoidedMarks(this)::onRevocations);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     decrees.onLost(() -> lostRevocations.get().onDecreesLost());
     revocationWatch =

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Item;
@@ -23,6 +24,8 @@ import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 
 /**
@@ -91,6 +94,27 @@ final class OpenCalls implements Wakes.Statements {
 
   static boolean areWatched(DeviceStore store) {
     return stored(store).stream().anyMatch(it -> it.own || it.pressing);
+  }
+
+  /** The conversations in which others have lately called. */
+  static List<ConversationId> ofOthers(DeviceStore store) {
+    return stored(store).stream()
+        .filter(it -> !it.own)
+        .map(it -> it.place.part())
+        .distinct()
+        .toList();
+  }
+
+  /** Someone else's call, which the authority knows only by its send. */
+  Optional<Message> sentAs(Hash name, UserId author) {
+    return stored(parts.store).stream()
+        .filter(it -> !it.own)
+        .flatMap(
+            it ->
+                new ConversationHistory(it.place.part(), parts)
+                    .messageAt(it.place.index()).stream())
+        .filter(it -> it.author().equals(author) && Wakes.namesOf(it).contains(name))
+        .findAny();
   }
 
   /** Costs nothing for plain text. */

@@ -10,26 +10,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.chainmail.client.Item;
 import org.chainmail.client.Message;
-import org.chainmail.client.Status;
-import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.people.Reached;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
-import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
-import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
-import org.chainmail.wire.authority.Wake;
 
 /** Finds out how far urgent messages have got, under the rules of {@link DeviceCore}. */
 public final class Reaching {
@@ -135,66 +127,8 @@ public final class Reaching {
     return woken ? Reached.Stage.CALLING : Reached.Stage.NOT_WOKEN;
   }
 
-  /**
-   * Compares the calls for which the authority wakes this user with what the user is shown. They
-   * may have been removed, say, or the authority may never have heard of their acknowledgement.
-   */
   void endNeedlessCalls() {
-    parts.askAuthority(
-        AuthorityRequest.newBuilder().setOwnSummonses(true),
-        Callback.of(reply -> reply.getSummonses().getOpenList().forEach(this::review), _ -> {}));
-  }
-
-  private void review(Summons call) {
-    Task judge = parts.steps.task(() -> reply(call).ifPresent(parts.background.wakes()::add));
-    parts.readiness.whenCaughtUp(
-        () ->
-            new ConversationCore(Protos.conversation(call.getConversation()), parts)
-                .catchUp(Callback.of(_ -> judge.inNextStep(), _ -> {})));
-  }
-
-  /** Empty if it is to go on calling, as for a message that has not arrived and may be withheld. */
-  private Optional<Wake> reply(Summons call) {
-    CallStatements statements = new CallStatements(parts);
-    ConversationId id = Protos.conversation(call.getConversation());
-    ConversationHistory part = new ConversationHistory(id, parts);
-    Summary newest = statements.newest(id);
-    if (!newest.members().containsKey(parts.user())) {
-      return Optional.of(call)
-          .filter(_ -> part.summary().head().index() >= call.getIndex())
-          .map(statements::withdrawalFrom);
-    }
-    Message message =
-        Item.messagesIn(
-                part.tryBetween(call.getIndex(), Math.min(call.getIndex(), part.summary().shown()))
-                    .orElse(List.of()))
-            .stream()
-            .filter(it -> it.hash().equals(Protos.hash(call.getMessage())))
-            .findAny()
-            .orElse(null);
-    if (message == null || message.legibility() == Message.Legibility.AWAITING_KEY) {
-      return Optional.empty();
-    }
-    Annotations annotations = annotationsOf(message);
-    CallState state = annotations.callOf(message);
-    if (state.over()
-        || state.answers().given().stream().anyMatch(it -> it.author().equals(parts.user()))
-        || newest.status().state() == Status.State.FORKED) {
-      return Optional.of(
-          statements.ofItsRole(message, annotations).addAnswered(call.getMessage()).build());
-    }
-    if ((newest.status().isStopped() && newest.successor().isEmpty())
-        || (state.role().isEmpty() && !state.named().contains(parts.user()))) {
-      return Optional.of(statements.withdrawalFrom(call));
-    }
-    // The authority has woken the backup by its own clock, so she is asked now, whatever others
-    // say.
-    if (call.getOverdue()
-        && annotations.awaitsHolder(message)
-        && newest.duty().filter(it -> it.nextCalled().contains(parts.user())).isPresent()) {
-      parts.background.escalate(message);
-    }
-    return Optional.empty();
+    new CallsOnUser(parts).review();
   }
 
   Annotations annotationsOf(Message message) {

@@ -161,28 +161,29 @@ public final class TeamCalls {
             : Optional.empty();
     if (first.isEmpty()) {
       return new TeamCall.Leg(
-          callee.role, callee.name, first, List.of(), List.of(), failureOf(call, callee, outcome));
+          callee.role,
+          callee.name,
+          first,
+          List.of(),
+          List.of(),
+          failureOf(call, callee, outcome),
+          List.of());
     }
     Annotations said = new Reaching(parts).annotationsOf(first.get());
     Message standing = said.successorOf(first.get()).orElse(first.get());
     Acknowledgements answers =
         new Reaching(parts).annotationsOf(standing).acknowledgementsOf(standing);
-    if (standing.content().filter(Content::isWithdrawn).isPresent()) {
-      return new TeamCall.Leg(
-          callee.role,
-          callee.name,
-          Optional.empty(),
-          List.of(),
-          List.of(),
-          Optional.of("it was withdrawn"));
-    }
+    boolean isWithdrawn = standing.content().filter(Content::isWithdrawn).isPresent();
     return new TeamCall.Leg(
         callee.role,
         callee.name,
         Optional.of(standing),
         answers.outstanding(),
-        answers.given().stream().map(Message::author).toList(),
-        Optional.of("nobody but you is on call for it").filter(_ -> answers.expected() == 0));
+        isWithdrawn ? List.of() : answers.given().stream().map(Message::author).toList(),
+        isWithdrawn
+            ? Optional.of("it was withdrawn")
+            : Optional.of("nobody but you is on call for it").filter(_ -> answers.expected() == 0),
+        parts.unwoken.of(standing, answers));
   }
 
   private Optional<String> failureOf(Kept call, Callee callee, Optional<Outcome> outcome) {

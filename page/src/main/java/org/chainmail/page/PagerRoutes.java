@@ -115,6 +115,8 @@ record PagerRoutes(Session session, Readings readings, Citing citing, People peo
         leg.call().flatMap(Message::content).map(Excerpt::wordsOf).orElse(""),
         people.of(leg.called()),
         people.of(leg.coming()),
-        leg.failure().map(Legible::line).orElse(null));
+        leg.failure().map(Legible::line).orElse(null),
+        people.of(leg.unwoken()),
+        leg.isWithdrawn());
   }
 }

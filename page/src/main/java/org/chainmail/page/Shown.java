@@ -95,7 +95,9 @@ final class Shown {
       String text,
       List<Person> called,
       List<Person> coming,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      List<Person> unwoken,
+      boolean withdrawn) {}
 
   record Role(
       String id,

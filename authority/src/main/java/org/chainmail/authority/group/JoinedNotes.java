@@ -3,6 +3,7 @@ package org.chainmail.authority.group;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.authority.hosts.NoteEdit;
 import org.chainmail.authority.push.AttentionRegister;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.UserAttention;
 import org.chainmail.wire.waking.AttentionRecords;
@@ -27,7 +29,15 @@ final class JoinedNotes {
 
   private JoinedNotes() {}
 
-  static List<NoteEdit> of(List<Held> hosts) throws IOException {
+  static List<NoteEdit> of(List<Held> all) throws IOException {
+    List<Held> hosts =
+        all.stream()
+            .map(
+                it ->
+                    new Held(
+                        it.directoryBytes,
+                        it.notes.stream().filter(JoinedNotes::canBeCompared).toList()))
+            .toList();
     Map<Name, NoteEdit> joined = agreed(hosts.stream().filter(it -> !it.notes.isEmpty()).toList());
     for (Held host : hosts) {
       for (NoteEdit note : host.notes) {
@@ -59,6 +69,17 @@ final class JoinedNotes {
           }
         });
     return agreed;
+  }
+
+  private static boolean canBeCompared(NoteEdit note) {
+    try {
+      if (note.getKind().equals(AttentionRegister.NOTES)) {
+        var _ = AttentionRegister.read(note.getValue());
+      }
+      return true;
+    } catch (InvalidProtocolBufferException | MalformedException _) {
+      return false; // Another host's copy stands.
+    }
   }
 
   private static NoteEdit newest(NoteEdit one, NoteEdit other) throws IOException {

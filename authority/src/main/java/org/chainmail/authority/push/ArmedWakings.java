@@ -2,7 +2,6 @@ package org.chainmail.authority.push;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,9 +70,9 @@ final class ArmedWakings {
   }
 
   synchronized void resume() throws IOException {
-    for (ByteString note : notes.all().values()) {
-      schedule(Decoder.whole(note.toByteArray(), "armed waking", Armed::read));
-    }
+    SoundNotes.Reader<Armed> reader =
+        note -> Decoder.whole(note.toByteArray(), "armed waking", Armed::read);
+    new SoundNotes<>("armed", notes, reader).all().forEach(this::schedule);
   }
 
   /** The delay starts again if it is armed already, since the sender is still trying. */

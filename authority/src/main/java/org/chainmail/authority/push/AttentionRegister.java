@@ -3,11 +3,11 @@ package org.chainmail.authority.push;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +39,7 @@ public final class AttentionRegister {
   public static final String NOTES = "attention";
 
   private final Notes notes;
+  private final SoundNotes<UserAttention> sound;
   private final DirectoryState directory;
   private final SigningKey key;
   private final InstantSource clock;
@@ -49,6 +50,7 @@ public final class AttentionRegister {
       Notebook notebook, DirectoryState directory, SigningKey key, InstantSource clock)
       throws IOException {
     notes = notebook.notes(NOTES);
+    sound = new SoundNotes<>(NOTES, notes, AttentionRegister::read);
     this.directory = directory;
     this.key = key;
     this.clock = clock;
@@ -63,8 +65,7 @@ public final class AttentionRegister {
     if (signedBy.all().containsKey(own)) {
       return;
     }
-    for (ByteString note : List.copyOf(notes.all().values())) {
-      UserAttention held = UserAttention.parseFrom(note);
+    for (UserAttention held : sound.all()) {
       long serial = nextSerial();
       UserAttention.Builder next = held.toBuilder().setSerial(serial);
       if (!held.getMutes().isEmpty()) {
@@ -170,8 +171,7 @@ public final class AttentionRegister {
   /** The notes are first gone through here, so that taking the lead does not wait for that. */
   private long newestSerial() throws IOException {
     if (bySerial.isEmpty()) {
-      for (ByteString note : notes.all().values()) {
-        UserAttention each = UserAttention.parseFrom(note);
+      for (UserAttention each : sound.all()) {
         bySerial.put(each.getSerial(), new UserId(each.getUser()));
         sumOfSerials += AttentionRecords.of(each).sumOfSerials();
       }
@@ -199,10 +199,18 @@ public final class AttentionRegister {
   }
 
   private UserAttention of(UserId user) throws IOException {
-    ByteString note = notes.all().get(keyOf(user));
-    return note == null
-        ? UserAttention.newBuilder().setUser(user.name()).build()
-        : UserAttention.parseFrom(note);
+    return sound
+        .get(keyOf(user))
+        .orElseGet(() -> UserAttention.newBuilder().setUser(user.name()).build());
+  }
+
+  /** Throws unless every part of it can be read. */
+  public static UserAttention read(ByteString note) throws InvalidProtocolBufferException {
+    UserAttention held = UserAttention.parseFrom(note);
+    return AttentionRecords.of(held)
+        .toMessage(new UserId(held.getUser()))
+        .setSerial(held.getSerial())
+        .build();
   }
 
   private static Hash keyOf(UserId user) {

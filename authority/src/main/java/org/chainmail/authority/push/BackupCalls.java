@@ -2,7 +2,6 @@ package org.chainmail.authority.push;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -92,8 +91,9 @@ final class BackupCalls {
     this.decrees = decrees;
     this.clock = clock;
     this.wake = wake;
-    for (ByteString note : notes.all().values()) {
-      Open open = Decoder.whole(note.toByteArray(), "open call", Open::read);
+    SoundNotes.Reader<Open> reader =
+        note -> Decoder.whole(note.toByteArray(), "open call", Open::read);
+    for (Open open : new SoundNotes<>("calls", notes, reader).all()) {
       calls.put(open.call, open);
     }
   }

@@ -3,6 +3,7 @@ package org.chainmail.authority.push;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -83,6 +84,14 @@ public final class Summoner {
       wokenMillis = summons.getOpenedMs();
     }
 
+    static Open read(ByteString note) throws InvalidProtocolBufferException {
+      Open open = new Open(Summons.parseFrom(note));
+      // A damaged login would otherwise fail every review.
+      var _ = Stream.concat(open.named(), open.role().stream()).toList();
+      var _ = logins(open.summons.getBoundList());
+      return open;
+    }
+
     Stream<UserId> named() {
       return Stream.concat(summons.getUsersList().stream(), summons.getAddedMap().keySet().stream())
           .map(UserId::new);
@@ -133,11 +142,11 @@ public final class Summoner {
                 means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()));
     summonses = notebook.notes("summonses");
     facts = notebook.notes("summoned");
-    for (ByteString note : summonses.all().values()) {
-      Open open = new Open(Summons.parseFrom(note));
+    for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
       byMessage.put(open.message, open);
       byCaller.put(open.caller, open);
     }
+    var _ = new SoundNotes<>("summoned", facts, Protos::hash).all();
     facts.all().forEach((key, message) -> factsByMessage.put(Protos.hash(message), key));
   }
 
@@ -150,6 +159,11 @@ public final class Summoner {
       onRoles.take(asker, call);
     }
     onRoles.withdraw(asker, Set.copyOf(Protos.hashes(asked.getSettledList())));
+    for (Hash send : Protos.hashes(asked.getSettledList())) {
+      if (of(asker, send).orElse(null) instanceof Open unsettled) {
+        end(unsettled);
+      }
+    }
     for (Hash message : Protos.hashes(asked.getAnsweredList())) {
       answer(asker, message);
     }
@@ -158,9 +172,22 @@ public final class Summoner {
     }
   }
 
-  /** For a message whose hash is unknown, so that the call goes by another name. */
-  synchronized void callRole(UserId caller, UserId role, Hash name) throws IOException {
-    onRoles.open(caller, role, name);
+  /** For a message whose hash is unknown. The call goes by its send, until that is settled. */
+  synchronized void callRole(UserId caller, UserId role, Hash send) throws IOException {
+    onRoles.open(caller, role, send);
+  }
+
+  /** Keeps such a message calling after its first push. */
+  public synchronized void repeatUnsettled(
+      UserId caller, Hash send, List<UserId> users, Optional<UserId> role) throws IOException {
+
+    Summons.Builder summons =
+        Summons.newBuilder()
+            .setMessage(Protos.bytes(send))
+            .setCaller(caller.name())
+            .setRole(role.map(UserId::name).orElse(""));
+    users.forEach(user -> summons.addUsers(user.name()));
+    var _ = state(caller, summons.build());
   }
 
   private static Summons checked(UserId asker, Summons stated) {

@@ -20,6 +20,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
@@ -174,13 +175,14 @@ public final class Waker implements AutoCloseable {
   /** Does not wait for the pushes. */
   public void wake(UserId asker, Wake asked) throws IOException {
     requireBounded(asked);
-    summoner.take(asker, asked);
+
     for (Wake.Armed leaving : asked.getArmedList()) {
       armed.arm(asker, leaving);
     }
     for (Hash send : Protos.hashes(asked.getSettledList())) {
       armed.disarm(new ArmedWakings.Send(asker, send));
     }
+    summoner.take(asker, asked);
 
     for (UserId user : asked.getMentionedList().stream().map(UserId::new).toList()) {
       if (!attention.isOffDuty(user)) {
@@ -255,12 +257,16 @@ public final class Waker implements AutoCloseable {
     }
   }
 
-  /** Its entry's hash is unknown, so a call on a role goes by the send until its sender returns. */
   private void fire(ArmedWakings.Armed due) throws IOException {
     UserId sender = due.send().sender();
     wakeAll(sender.name(), due.users());
-    for (UserId role : due.roles()) {
-      summoner.callRole(sender, role, due.send().name());
+    Optional<UserId> role = due.roles().stream().findAny();
+    if (role.isPresent()) {
+      summoner.callRole(sender, role.get(), due.send().name());
+    }
+    // A device of level 2 would not say that its user had answered a send.
+    if (directory.level().isAtLeast(Level.THREE)) {
+      summoner.repeatUnsettled(sender, due.send().name(), due.users(), role);
     }
   }
 

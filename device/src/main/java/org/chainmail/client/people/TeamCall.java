@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -17,7 +18,8 @@ public record TeamCall(SendId id, String text, long atMillis, List<Leg> legs) {
    *
    * @param call empty until it is saved
    * @param coming those who have acknowledged it
-   * @param failure why nobody is being called
+   * @param failure why nobody is being called to come
+   * @param unwoken those who are called and have no device, or are not known to have been woken
    */
   public record Leg(
       UserId role,
@@ -25,11 +27,23 @@ public record TeamCall(SendId id, String text, long atMillis, List<Leg> legs) {
       Optional<Message> call,
       List<UserId> called,
       List<UserId> coming,
-      Optional<String> failure) {}
+      Optional<String> failure,
+      List<UserId> unwoken) {
+    /** Those who are called then have yet to acknowledge the withdrawal. */
+    public boolean isWithdrawn() {
+      return call.flatMap(Message::content).filter(Content::isWithdrawn).isPresent();
+    }
+
+    /** Whether its caller ended it, having reached people in another way. */
+    public boolean isCalledOff() {
+      return call.isPresent() && failure.isEmpty() && called.isEmpty() && coming.isEmpty();
+    }
+  }
 
   /** Whether no role is still awaited. */
   public boolean isSettled() {
-    return legs.stream().allMatch(leg -> !leg.coming.isEmpty() || leg.failure.isPresent());
+    return legs.stream()
+        .allMatch(leg -> !leg.coming.isEmpty() || leg.failure.isPresent() || leg.isCalledOff());
   }
 
   /** Leaves the text out, so that logs cannot leak it. */

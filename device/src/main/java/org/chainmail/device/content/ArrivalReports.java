@@ -34,6 +34,10 @@ public final class ArrivalReports {
     }
   }
 
+  public void repeat(ConversationId id) {
+    shareIn(LONGEST_SPREAD_MILLIS, id, 1);
+  }
+
   private void shareIn(long millis, ConversationId id, int attempt) {
     if (attempt <= ATTEMPTS && due.add(id)) {
       steps.task(() -> share(id, attempt)).in(1 + steps.jittered(millis));

@@ -44,12 +44,17 @@ public interface MessageSource {
   /** True if that changed it. */
   boolean addToReadMark(ReadMark more);
 
-  /** Whether the device has the cited message, in any part, and that user wrote it. */
   default boolean isBy(UserId author, Citation cited) {
+    return find(cited).filter(message -> message.author().equals(author)).isPresent();
+  }
+
+  /** The cited message, if the device has it in any part. */
+  default Optional<Message> find(Citation cited) {
     return parts().stream()
         .flatMap(id -> of(id).tryBetween(cited.index(), cited.index()).stream())
         .flatMap(items -> Item.messagesIn(items).stream())
-        .anyMatch(message -> cited.matches(message) && message.author().equals(author));
+        .filter(cited::matches)
+        .findAny();
   }
 
   default Optional<Message> messageAt(long index) {

@@ -60,18 +60,16 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
         .build();
   }
 
-  /** What a remark does to the call that it cites. */
-  public List<Wake.Call> remarked(Citation cited) {
-    return switch (cited.kind()) {
-      case ACKNOWLEDGEMENT -> onRole(cited.hash(), Wake.Call.Stage.ANSWERED);
-      case ESCALATED -> onRole(cited.hash(), Wake.Call.Stage.PASSED_ON);
-      default -> List.of();
-    };
+  /** Empty unless it is the remark that passes a call on to the backup. */
+  public List<Wake.Call> passedOn(Citation cited) {
+    return cited.kind() == Citation.Kind.ESCALATED
+        ? onRole(cited.hash(), Wake.Call.Stage.PASSED_ON)
+        : List.of();
   }
 
-  /** For a correction that is not urgent. */
-  public List<Wake.Call> withdrawn(Hash version) {
-    return onRole(version, Wake.Call.Stage.ANSWERED);
+  /** For an acknowledgement, or a correction that is not urgent. */
+  public List<Wake.Call> ended(Hash call) {
+    return onRole(call, Wake.Call.Stage.ANSWERED);
   }
 
   private List<Wake.Call> onRole(Hash message, Wake.Call.Stage stage) {

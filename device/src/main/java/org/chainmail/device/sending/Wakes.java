@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
@@ -283,6 +284,13 @@ public final class Wakes {
   static boolean mayKeepUrgency(Outgoing send) {
     return send.intent() instanceof Outgoing.Post post
         && Content.versionIn(post.payload()).filter(it -> !it.urgent()).isPresent();
+  }
+
+  /** The authority knows a call by its send, if its sender went offline before the receipt. */
+  public static List<Hash> namesOf(Message call) {
+    return call.letter()
+        .map(it -> List.of(call.hash(), nameOf(it.id())))
+        .orElse(List.of(call.hash()));
   }
 
   /** What the authority knows a send by. */

@@ -2,27 +2,34 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.chainmail.client.Message;
+import org.chainmail.client.Notice;
+import org.chainmail.client.SendId;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;
+import org.chainmail.client.people.TeamCall;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.PushSubscription;
@@ -174,6 +181,91 @@ class WhoIsCalledTest extends DisasterWard {
     assertThat(answers.departed()).containsExactly(doctor.user());
     look(locum);
     assertThat(calledSoon()).containsOnly(locum.user());
+  }
+
+  @Test
+  void aCallThatGoesByItsSendEndsAtAnAnswerOrAtALookIfItNeverLanded() throws IOException {
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    suspend(sister);
+    paging.loseOpenCalls();
+    Hash landed = Wakes.namesOf(call).getLast();
+    for (Hash send : List.of(landed, Hash.ZERO)) {
+      paging.repeatUnsettled(sister.user(), send, List.of(nurse.user()));
+    }
+
+    look(nurse);
+    settle();
+    assertThat(paging.calling(nurse.user())).containsExactly(landed);
+    assertThat(now(nurse, DeviceCore::notices))
+        .map(Notice::kind)
+        .containsExactly(Notice.Kind.CALLED);
+
+    acknowledge(nurse, call);
+    assertThat(calledSoon()).isEmpty();
+  }
+
+  @Test
+  void aNewHolderWhomNobodyHasLetInIsToldWhomToPhoneAndIsStillCalled() {
+    SimulatedDevice newcomer = enrol("newcomer");
+    call(thread, Content.of("Bed 4").asUrgent());
+    Head last = summaryOn(sister, thread).duty().orElseThrow().head();
+    suspend(sister, doctor, nurse, locum);
+    settle();
+    site.authority().listRole(ROLE, List.of(newcomer.user()), 300);
+    site.authority()
+        .handOver(
+            Handover.Request.sign(
+                ROLE, last, newcomer.user(), Optional.empty(), now(newcomer, DeviceCore::signer)));
+    settle();
+
+    look(newcomer);
+
+    assertThat(calledSoon()).containsOnly(newcomer.user());
+    assertThat(now(newcomer, DeviceCore::notices))
+        .singleElement()
+        .extracting(Notice::text)
+        .asString()
+        .containsIgnoringCase("sister");
+  }
+
+  @Test
+  void aTeamCallSaysWhoIsNotWokenAndWhatBecameOfIt() {
+    suspend(doctor);
+    SendId id = now(sister, DeviceCore::newSendId);
+    sister.run(it -> it.teamCalls().start(id, Map.of(ROLE, "Cardiology"), Content.of("Arrest")));
+    settle();
+    assertThat(legOf(id).unwoken()).containsExactly(doctor.user());
+
+    Message call = legOf(id).call().orElseThrow();
+    callOff(call);
+    assertThat(legOf(id).isCalledOff()).isTrue();
+
+    post(sister, thread, Content.withdrawing(call), PATIENT);
+    assertThat(legOf(id).isWithdrawn()).isTrue();
+    assertThat(legOf(id).called()).containsExactly(doctor.user());
+  }
+
+  @Test
+  void aDeviceSaysAgainThatItHasACallOnceTheOneThatSaidSoIsRevoked() {
+    SimulatedDevice pc = enrol("doctor");
+    settle();
+    suspend(doctor);
+    Message call = call(thread, Content.of("Bed 4").asUrgent());
+    wake(doctor);
+
+    pc.revoke();
+    world.runFor(Duration.ofSeconds(40));
+
+    List<Reached> shown = await(sister, (it, result) -> it.reaching().of(call, result));
+    assertThat(shown).map(Reached::stage).containsExactly(Reached.Stage.DEVICE);
+  }
+
+  /** As a screen has it that has been open for a while. */
+  private TeamCall.Leg legOf(SendId id) {
+    settle();
+    now(sister, it -> it.teamCalls().find(id));
+    world.runFor(Duration.ofSeconds(2));
+    return now(sister, it -> it.teamCalls().find(id)).orElseThrow().legs().getFirst();
   }
 
   @ParameterizedTest

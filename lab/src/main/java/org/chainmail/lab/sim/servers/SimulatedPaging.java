@@ -226,6 +226,11 @@ public final class SimulatedPaging implements Summoner.Means {
     };
   }
 
+  /** As when its sender has said that it was leaving, and then nothing more. */
+  public void repeatUnsettled(UserId sender, Hash send, List<UserId> users) throws IOException {
+    summoner.repeatUnsettled(sender, send, users, Optional.empty());
+  }
+
   /** The messages for which a user is being called. */
   public List<Hash> calling(UserId user) {
     return summoner.calling(user).getOpenList().stream()

@@ -10,7 +10,7 @@ from verifier.chain import Chain, Fault
 from verifier.encoding import Invalid, Malformed, parse
 from verifier.entry import Entry
 from verifier.identity import Authority, Revocation, describes, read_revocation_head
-from verifier.posts import Post, read_post
+from verifier.posts import read_post
 from verifier.receipts import Receipt, Trust
 from verifier.state import State
 
@@ -72,7 +72,7 @@ class VectorsTest(unittest.TestCase):
     def test_posts(self) -> None:
         def check(case: Case, _: Authority) -> None:
             post = read_post(case["type"], unhex(case["post"]))
-            self.assertEqual(Post(case["shown"], case["incomplete"]), post)
+            self.assertEqual((case["shown"], case["incomplete"]), (post.shown, post.incomplete))
 
         self.for_each("posts", check)
 

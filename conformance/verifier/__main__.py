@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from . import evidence, export, levels, messages
+from . import evidence, export, levels, versions
 from .anchor import read_anchor
 from .encoding import Invalid, parse
 from .receipts import Trust
@@ -31,22 +31,13 @@ def _check(file: bytes, trust: Trust) -> int:
 
 
 def _print(history: export.History) -> None:
-    conversation = history.statement.conversation
-    last = history.first + len(history.entries) - 1
-    print(f"sound: {conversation.hex()}, indexes {history.first} to {last}, from {history.author}")
-    for index, entry in enumerate(history.entries):
-        if post := messages.post_of(index, history):
-            hearsay = history.disclosures[index].kind == export.Disclosed.PLAINTEXT
-            note = " (on the exporter's word)" if hearsay else ""
-            if history.first + index in history.disowned:
-                note += " (DISOWNED: from a revoked device, or someone whom only that admitted)"
-            if post.shown is None:
-                note += " (OF AN UNKNOWN FORM: it may be urgent, or correct an earlier message)"
-            if post.incomplete:
-                note += " (INCOMPLETE: update to see all of it)"
-            print(history.first + index, entry.sender.subject + note, json.dumps(post.shown))
-    if history.successor:
-        _print(history.successor)
+    for part, readings in versions.read(history):
+        last = part.first + len(part.entries) - 1
+        conversation = part.statement.conversation.hex()
+        print(f"sound: {conversation}, indexes {part.first} to {last}, from {part.author}")
+        for each in readings:
+            notes = "".join(f" ({note})" for note in each.notes)
+            print(each.index, each.sender + notes, json.dumps(each.post.shown))
 
 
 def main() -> int:

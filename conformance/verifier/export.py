@@ -1,6 +1,6 @@
 """An exported history, as in docs/tamper-evidence.md."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from . import merkle
@@ -37,19 +37,46 @@ class Disclosure:
 
 
 @dataclass(frozen=True)
+class Beyond:
+    """What an extract's exporter says that entries outside it do to its messages, by index."""
+
+    corrected: dict[int, tuple[int, bytes | None]] = field(default_factory=dict)
+    marks: frozenset[tuple[int, int]] = frozenset()
+    lacks_entries: bool = False
+    withdrawn: frozenset[int] = frozenset()
+    completed: dict[int, tuple[str, bytes]] = field(default_factory=dict)
+
+    @staticmethod
+    def read(reader: Reader, version: int) -> "Beyond":
+        if version == 3:
+            return Beyond()
+        corrected = dict(reader.many(lambda r: _read_correction(r, has_part=version > 4)))
+        marks = frozenset(reader.many(lambda r: (r.u64(), r.number(1, 3))) if version > 4 else [])
+        if version < 7:
+            return Beyond(corrected, marks)
+        lacks_entries = reader.flag()
+        withdrawals = reader.many(lambda r: (r.u64(), r.u64(), r.u64()))
+        completed = dict(reader.many(lambda r: (r.u64(), (r.name(), r.blob()))))
+        withdrawn = frozenset(index for index, _by, _at in withdrawals)
+        return Beyond(corrected, marks, lacks_entries, withdrawn, completed)
+
+
+@dataclass(frozen=True)
 class History:
     statement: Statement
     author: str
     entries: list[Entry]
+    hashes: list[bytes]
     disclosures: list[Disclosure]
     disowned: frozenset[int]
     first: int = 0
     successor: "History | None" = None
+    beyond: Beyond | None = None
 
 
-def _read_correction(reader: Reader, has_part: bool) -> tuple[int, int, bytes | None]:
+def _read_correction(reader: Reader, has_part: bool) -> tuple[int, tuple[int, bytes | None]]:
     index, by = reader.u64(), reader.u64()
-    return index, by, reader.optional(lambda part: part.take(34)) if has_part else None
+    return index, (by, reader.optional(lambda part: part.take(34)) if has_part else None)
 
 
 @dataclass(frozen=True)
@@ -59,18 +86,15 @@ class Extent:
     last: Head
     path: list[bytes]
     disowned: list[int]
+    beyond: Beyond
 
     @staticmethod
     def read(reader: Reader, version: int) -> "Extent":
         snapshot, first, last = reader.blob(), reader.u64(), reader.head()
         path = reader.many(Reader.hash)
         _title_and_dates = reader.blob(), reader.u64(), reader.u64()
-        extent = Extent(snapshot, first, last, path, disowned=reader.many(Reader.u64))
-        if version > 3:
-            _corrected_later = reader.many(lambda r: _read_correction(r, has_part=version > 4))
-        if version > 4:
-            _marks = reader.many(lambda r: (r.u64(), r.number(1, 3)))
-        return extent
+        disowned = reader.many(Reader.u64)
+        return Extent(snapshot, first, last, path, disowned, Beyond.read(reader, version))
 
     def start(self, conversation: bytes) -> State:
         state = State.from_snapshot(self.snapshot) if self.snapshot else State(conversation)
@@ -114,7 +138,7 @@ def _verify_part(reader: Reader, trust: Trust, before: tuple[bytes, bytes] | Non
         require(signed, "it was changed after its exporter signed it")
     require(reader.at_end(), "something follows the last entry")
 
-    steps = _replay(state, entries, trust)
+    steps, hashes = _replay(state, entries, trust)
     author = endorsement.signer.subject
     if before:
         restored = state.charter.restored
@@ -129,8 +153,8 @@ def _verify_part(reader: Reader, trust: Trust, before: tuple[bytes, bytes] | Non
         lead_in = extent.first - start
         # A later claim may raise a cut-off, so an extract's own entries cannot settle it.
         listed_disowned = frozenset(extent.disowned)
-        entries, disclosures = entries[lead_in:], disclosures[lead_in:]
-        return History(statement, author, entries, disclosures, listed_disowned, extent.first)
+        held = entries[lead_in:], hashes[lead_in:], disclosures[lead_in:]
+        return History(statement, author, *held, listed_disowned, extent.first, beyond=extent.beyond)
     for index in range(state.erased_before, len(entries)):
         require(entries[index].body is not None, f"entry {index}: MISSING_BODY")
     root, checkpoint = merkle.root_of(state.peaks), state.checkpoint_at(state.head.position)
@@ -138,7 +162,7 @@ def _verify_part(reader: Reader, trust: Trust, before: tuple[bytes, bytes] | Non
     require(replayed == statement, "the receipt is for another history")
     cutoffs = Cutoffs(steps)
     disowned = frozenset(at for at, entry in enumerate(entries) if cutoffs.disowns(entry, at))
-    return History(statement, author, entries, disclosures, disowned, successor=successor)
+    return History(statement, author, entries, hashes, disclosures, disowned, successor=successor)
 
 
 def _read_preamble(
@@ -146,7 +170,7 @@ def _read_preamble(
 ) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None, Extent | None]:
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
-    require(version in (1, 2, 3, 4, 5, 6), "the export is of an unknown version")
+    require(1 <= version <= 7, "the export is of an unknown version")
     receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
     if version > 1:
         extent = None if version in (WHOLE, CONTINUED) else Extent.read(reader, version)
@@ -156,9 +180,9 @@ def _read_preamble(
     return receipt, endorsement, listed, None
 
 
-def _replay(state: State, entries: list[Entry], trust: Trust) -> list[Step]:
+def _replay(state: State, entries: list[Entry], trust: Trust) -> tuple[list[Step], list[bytes]]:
     chain, start = Chain(trust.authority, state), state.head.position
-    steps = []
+    steps, hashes = [], []
     for index, entry in enumerate(entries, start + 1):
         before = dict(state.members) if entry.kind == Kind.MEMBERS else {}
         try:
@@ -168,9 +192,10 @@ def _replay(state: State, entries: list[Entry], trust: Trust) -> list[Step]:
             chain.extend(entry, erased_before=index + 1)
         except Fault as fault:
             raise Invalid(f"entry {index}: {fault}") from None
+        hashes.append(state.head.hash)
         if isinstance(action := entry.action(), Members | Revoke):
             steps.append(_step(index, entry, action, before, state))
-    return steps
+    return steps, hashes
 
 
 def _step(

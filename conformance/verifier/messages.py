@@ -1,6 +1,7 @@
 """Reads the messages of an export that discloses them, as in docs/encryption.md."""
 
 import hmac
+from dataclasses import replace
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
@@ -31,8 +32,8 @@ def post_of(index: int, history: History) -> Post | None:
             return None
         content_type, content = parse(plain, read_letter)
         if content_type.startswith("post/"):
-            return read_post(content_type, content)
-        return Post(content.decode()) if content_type == "text" else None
+            return replace(read_post(content_type, content), written_at=Reader(plain[1:]).u64())
+        return Post(content.decode(errors="replace")) if content_type == "text" else None
     except (InvalidTag, Malformed, ValueError):
         return None
 

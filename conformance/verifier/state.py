@@ -1,6 +1,6 @@
 """A chain's state, its encoding, and the effect of a valid entry on it."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from . import merkle
@@ -109,7 +109,8 @@ class State:
         """The roster's hash at a recent index."""
         if not self.roster_hashes:
             revoked = encode_list(sorted(self.revoked))
-            return tagged_hash("roster", self._encode_members(), revoked, self.charter.encode())
+            charter = replace(self.charter, held=False).encode()
+            return tagged_hash("roster", self._encode_members(), revoked, charter)
         return self.roster_hashes[max(held for held in self.roster_hashes if held <= index)]
 
     def _link(self, head: Head) -> None:

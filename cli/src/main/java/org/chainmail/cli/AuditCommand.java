@@ -63,11 +63,13 @@ final class AuditCommand extends Action {
     Audit.Reader firstPass =
         (head, entry, disclosure) -> {
           rosterOf.apply(entry).addVerified(entry, head);
-          if (messages) {
-            survey.add(head, entry, disclosure);
-          }
+          survey.add(head, entry, disclosure);
         };
     Audit.Finding finding = check(audit, firstPass);
+    Optional<Audit.Reader> authorFinder = survey.authorFinder();
+    if (authorFinder.isPresent() && (messages || finding instanceof Audit.SoundExtract)) {
+      check(audit, authorFinder.get());
+    }
     List<UserId> revoked =
         audit.revokedNodesIn(finding).stream().map(Certificate::subject).toList();
     for (UserId node : revoked) {

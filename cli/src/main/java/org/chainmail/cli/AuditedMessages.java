@@ -1,5 +1,12 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.evidence.Beyond;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.Payload;
+import java.util.stream.Stream;
+import com.google.common.base.Joiner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,13 +47,17 @@ final class AuditedMessages {
    * One message, for printing.
    *
    * @param byline its author, and all that a reader must know besides its words
+   * @param file the one that members got with it
    */
-  record Line(String byline, String words, JsonObject fields) {}
+  record Line(String byline, String words, Optional<Attachment> file, JsonObject fields) {}
 
   /** The first pass. */
   static final class Survey {
     private final List<Row> bearingOnEarlier = new ArrayList<>();
     private final Set<ConversationId> parts = new LinkedHashSet<>();
+
+    /** Of each message that one of those cites. */
+    private final Map<Hash, Optional<UserId>> authors = new HashMap<>();
 
     /** Each may be a correction of all that its author wrote before. */
     private final Map<UserId, Row> lastIllegible = new HashMap<>();
@@ -65,32 +76,47 @@ final class AuditedMessages {
               it -> it.kind() != Citation.Kind.REPLY && it.kind() != Citation.Kind.ACKNOWLEDGEMENT)
           .isPresent()) {
         bearingOnEarlier.add(new Row(head, entry, disclosure));
+        authors.put(citationIn(letter).orElseThrow().hash(), Optional.empty());
       }
+    }
+
+    /** For a further pass, if one is needed: only its author can correct a message. */
+    Optional<Audit.Reader> authorFinder() {
+      Audit.Reader finder =
+          (head, entry, _) -> authors.replace(head.hash(), Optional.of(entry.sender().subject()));
+      return Optional.of(finder).filter(_ -> !authors.isEmpty());
     }
   }
 
   private final BiPredicate<Entry, Long> disowns;
   private final Annotations annotations;
   private final Map<Long, Extent.Correction> correctedLater = new HashMap<>();
+  private final Map<Long, Beyond.Withdrawal> withdrawnElsewhere = new HashMap<>();
+  private final Map<Long, Beyond.Completion> completedElsewhere = new HashMap<>();
+  private final boolean lacksEntries;
   private final Optional<Extent> extent;
 
   /** Empty unless the exporter has listed them. */
   private final Optional<Set<Extent.Mark>> marks;
 
-  /** Of each message that some correction cites, once the second pass has reached it. */
-  private final Map<Hash, Optional<UserId>> authors = new HashMap<>();
+  private final Map<Hash, Optional<UserId>> authors;
 
   AuditedMessages(Survey survey, BiPredicate<Entry, Long> disowns, Optional<Extent> extent) {
     this.disowns = disowns;
+ authors = survey.authors;
     this.extent = extent;
     marks = extent.flatMap(Extent::marks).map(Set::copyOf);
     extent.ifPresent(
         range -> range.correctedLater().forEach(it -> correctedLater.put(it.index(), it)));
+    Beyond beyond = extent.map(Extent::beyond).orElse(Beyond.NOTHING);
+    lacksEntries = beyond.lacksEntries();
+    beyond.withdrawals().forEach(it -> withdrawnElsewhere.put(it.index(), it));
+    beyond.completions().forEach(it -> completedElsewhere.put(it.index(), it));
     Map<Hash, Message> later = new LinkedHashMap<>();
     for (Row row : survey.bearingOnEarlier) {
       Message message = message(row);
       later.put(message.hash(), message);
-      citationIn(message.letter()).ifPresent(cited -> authors.put(cited.hash(), Optional.empty()));
+      
     }
     annotations =
         new Annotations(
@@ -108,15 +134,17 @@ final class AuditedMessages {
   /** In the order of the chain. */
   Line lineOf(Head head, Entry entry, Disclosure disclosure) {
     Message message = message(new Row(head, entry, disclosure));
-    authors.replace(head.hash(), Optional.of(message.author()));
+    
     annotations.addIfVersion(message);
-    Optional<String> text = annotations.asRecorded(message).content().map(Content::describe);
+    Optional<Content> content = annotations.asRecorded(message).content().map(it -> completed(head.index(), it).orElse(it));
+    Optional<String> text = content.map(Content::describe);
+    boolean isCompleted = completedElsewhere.containsKey(head.index());
     boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
     Optional<Extent.Correction> later = Optional.ofNullable(correctedLater.get(head.index()));
     boolean isUnsure =
         later.isEmpty()
             && (marks.isPresent()
-                ? isMarked(message, Extent.Mark.Kind.MAY_BE_CORRECTED)
+                ? lacksEntries || isMarked(message, Extent.Mark.Kind.MAY_BE_CORRECTED)
                 : annotations.mayBeCorrected(message));
     Optional<Message> standing = annotations.successorOf(message);
     JsonObject fields =
@@ -134,13 +162,16 @@ final class AuditedMessages {
                     .or(() -> standing.map(Message::index))
                     .orElse(null))
             .put("disowned", message.disowned())
-            .put("proved", text.isPresent() && !hearsay && !message.disowned());
+            .put("proved", text.isPresent() && !hearsay && !isCompleted && !message.disowned());
     later.flatMap(Extent.Correction::part).ifPresent(part -> fields.put("corrected_in", part));
     List<Caution> cautions = new ArrayList<>(Caution.allOf(message, annotations));
     cautions.remove(Caution.Plain.MAY_BE_CORRECTED);
     if (isUnsure) {
       cautions.add(Caution.Plain.MAY_BE_CORRECTED);
     }
+    Optional<Caution> withdrawn =
+        Optional.ofNullable(withdrawnElsewhere.get(head.index()))
+            .map(it -> new Caution.Withdrawn(it.by(), it.atMillis()));
     List<String> caveats = new ArrayList<>();
     for (Caution caution : cautions) {
       caveats.add(caution.phrase(Wording::time));
@@ -148,21 +179,42 @@ final class AuditedMessages {
         caution.fields().forEach(fields::put);
       }
     }
+    List<UserId> mentioned = content.map(Content::mentioned).orElse(List.of());
+    if (!mentioned.isEmpty()) {
+      caveats.add("for " + Joiner.on(", ").join(mentioned));
+      fields.put("mentions", mentioned);
+    }
+    if (isCompleted) {
+      caveats.add("as read with a message outside these dates" + ON_THE_EXPORTERS_WORD);
+    }
     later.map(this::corrected).ifPresent(it -> caveats.add(it + ON_THE_EXPORTERS_WORD));
-    listedStop(message)
-        .filter(_ -> annotations.stopOf(message).isEmpty())
-        .map(Caution.Stopped::new)
-        .ifPresent(
-            stopped -> {
-              caveats.add(stopped.phrase(Wording::time) + ON_THE_EXPORTERS_WORD);
-              stopped.fields().forEach(fields::put);
-            });
+    Optional<Caution> stopped =
+        listedStop(message)
+            .filter(_ -> annotations.stopOf(message).isEmpty())
+            .map(Caution.Stopped::new);
+    for (Caution listed : Stream.concat(withdrawn.stream(), stopped.stream()).toList()) {
+      caveats.add(listed.phrase(Wording::time) + ON_THE_EXPORTERS_WORD);
+      listed.fields().forEach(fields::put);
+    }
     return new Line(
         message.author()
             + (hearsay ? " (on the exporter's word)" : "")
             + caveats.stream().map(caveat -> " (" + caveat + ")").collect(Collectors.joining()),
         Wording.indented(text.orElse(entry.isErased() ? "[no body]" : "[unreadable]")),
+        content.flatMap(Content::file),
         fields);
+  }
+
+  /** The words are always the ones that are proved. */
+  private Optional<Content> completed(long index, Content own) {
+    return MalformedException.orEmpty(
+        () ->
+            Optional.ofNullable(completedElsewhere.get(index))
+                .flatMap(it -> Content.in(new Payload(it.type(), it.bytes())))
+                .map(
+                    it ->
+                        new Content(
+                            own.text(), it.urgent(), it.cites(), it.file(), it.version(), it.extensions())));
   }
 
   private String corrected(Extent.Correction later) {
@@ -196,7 +248,12 @@ final class AuditedMessages {
         citationIn(letter)
             .flatMap(cited -> authors.getOrDefault(cited.hash(), Optional.empty()))
             .filter(author -> !author.equals(row.entry.sender().subject()))
-            .isPresent();
+            .isPresent()
+            || letter
+                .flatMap(it -> Content.in(it.payload()))
+                .flatMap(own -> completed(row.head.index(), own))
+                .filter(asRead -> asRead.corrects().isEmpty())
+                .isPresent();
     return new Message(
         row.entry.header().conversation(),
         row.head.index(),

@@ -102,8 +102,8 @@ final class ExtractReport implements Audit.Reader {
 
   private void onMessage(Head head, Entry entry, Disclosure disclosure, List<byte[]> chunks) {
     Optional<Letter> letter = MessageBody.open(disclosure, entry);
-    Optional<Content> content = letter.flatMap(it -> Content.in(it.payload()));
-    Optional<Attachment> attached = content.flatMap(Content::file);
+    AuditedMessages.Line line = lines.lineOf(head, entry, disclosure);
+    Optional<Attachment> attached = line.file();
     Optional<byte[]> file = attached.flatMap(it -> it.assemble(chunks));
     messages++;
     unreadable += letter.isEmpty() ? 1 : 0;
@@ -113,7 +113,6 @@ final class ExtractReport implements Audit.Reader {
     if (!printsMessages) {
       return;
     }
-    AuditedMessages.Line line = lines.lineOf(head, entry, disclosure);
     action.print(
         "%d  %s%s%s: %s"
             .formatted(
@@ -159,7 +158,7 @@ final class ExtractReport implements Audit.Reader {
         SOUND: entries %d to %d of conversation %s are signed, linked and within the rules, and none between them is left out.
         They hold %,d messages, of which %,d cannot be read, and %,d files, besides %,d that are missing.
         Members in that time: %s
-        On the word of %s, who exported it: its title is "%s", and it has no other message from %s until %s.
+        On the word of %s, who exported it: its title is "%s", and %s from %s until %s.
         %sA message may have been corrected after entry %d.\
         """
             .formatted(
@@ -173,6 +172,9 @@ final class ExtractReport implements Audit.Reader {
                 Joiner.on(", ").join(everyone),
                 exporter,
                 Legible.line(extent.title()),
+                extent.beyond().lacksEntries()
+                    ? "it is INCOMPLETE, since entries that they could not read may hold corrections and other messages"
+                    : "it has no other message",
                 Wording.time(extent.fromMillis()),
                 Wording.time(extent.untilMillis()),
                 unreadable == 0
@@ -188,6 +190,7 @@ final class ExtractReport implements Audit.Reader {
             .put("exported_by", exporter)
             .put("revoked_nodes", revokedNodes)
             .put("title", extent.title())
+.put("lacks_entries", extent.beyond().lacksEntries())
             .put("from", Instant.ofEpochMilli(extent.fromMillis()))
             .put("until", Instant.ofEpochMilli(extent.untilMillis()))
             .put("members", everyone)

@@ -196,7 +196,7 @@ final class Wording {
       case Alarm.Fork fork ->
           "forked, so the conversation is frozen. The histories differ at or before %d. %s An attack can cause this, and so can servers that were rolled back to old snapshots. (%s)"
               .formatted(
-                  fork.agreedAtMost() + 1, fork.evidence().describe(), time(fork.atMillis()));
+                  fork.evidence().index(), fork.evidence().describe(), time(fork.atMillis()));
     };
   }
 }

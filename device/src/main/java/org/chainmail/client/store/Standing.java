@@ -29,6 +29,17 @@ public record Standing(
     return !alarms.isEmpty() && alarms.getLast() instanceof Alarm.Fork;
   }
 
+  /** A device that hears of a fork early may still fetch what lies before the disputed entry. */
+  public long lastToFetch() {
+    return isForked() ? fork().orElseThrow().evidence().index() - 1 : Long.MAX_VALUE;
+  }
+
+  /** What it fetches then can be read, but no program is to act on it. */
+  public long lastToAnnounce() {
+    long held = isForked() ? fork().orElseThrow().agreedAtMost() : Long.MAX_VALUE;
+    return held < lastToFetch() ? held : Long.MAX_VALUE;
+  }
+
   public Standing with(Alarm alarm) {
     List<Alarm> all = new ArrayList<>(alarms);
     all.add(alarm);

@@ -1,5 +1,6 @@
 package org.chainmail.device.chain;
 
+import org.chainmail.client.store.Standing;
 import java.util.Set;
 import org.chainmail.client.store.View;
 import org.chainmail.device.step.Backoff;
@@ -112,7 +113,10 @@ public final class Gap {
 
   /** Whether there is something to ask the relay. */
   public boolean isOpen() {
-    return (answered < asked || !hasAllThereIs()) && !state.view().standing().isForked();
+    Standing standing = state.view().standing();
+    return (answered < asked || !hasAllThereIs())
+        && state.view().head().index() < standing.lastToFetch()
+        && (!standing.isForked() || failures.failures() < FAILURES_PER_HINT);
   }
 
   /** Whether there is, and little has gone wrong in asking. */
@@ -198,7 +202,8 @@ public final class Gap {
   }
 
   public int pageEntries() {
-    return pageEntries;
+    long head = state.view().head().index();
+    return (int) (Math.min(head + pageEntries, state.view().standing().lastToFetch()) - head);
   }
 
   public void onAccepted() {

@@ -87,7 +87,8 @@ public record Timeline(
     waiters.until(
         () -> {
           View view = state.view();
-          long through = Math.min(view.shown(), scan.next + SCAN_ENTRIES - 1);
+          long last = Math.min(view.shown(), view.standing().lastToAnnounce());
+          long through = Math.min(last, scan.next + SCAN_ENTRIES - 1);
           if (!open.getAsBoolean()) {
             return true;
           }
@@ -112,7 +113,7 @@ public record Timeline(
             entries.forEach(locked::addIfLocked);
             give(items, reader, open);
             scan.next = through + 1;
-            if (through < view.shown()) {
+            if (through < last) {
               waiters.wakeInNextStep();
             } else {
               onLevel.accept(through);

@@ -267,6 +267,12 @@ public final class TranscriptParts implements Parts {
   private String circumstances(Message message, Annotations annotations) {
 
     List<String> lines = new ArrayList<>(Caveats.of(message, annotations, time));
+    annotations
+        .completed(message)
+        .content()
+        .map(Content::mentioned)
+        .filter(users -> !users.isEmpty())
+        .ifPresent(users -> lines.add("for @" + Joiner.on(", @").join(users)));
     message.letter().ifPresent(_ -> lines.addFirst(time.apply(message.atMillis())));
     return lines.stream().map(line -> "\n  " + line).collect(Collectors.joining());
   }

@@ -153,7 +153,7 @@ public record Summaries(
     if (conversation.gap.isWide()) {
       waits.add(Status.Wait.BACKLOG);
     }
-    if (!view.keyring().unopened().isEmpty() && state.readsAll()) {
+    if (!view.keyring().unopened().isEmpty()) {
       waits.add(Status.Wait.KEY);
     }
     if (view.standing().provisional() && state.isMember()) {

@@ -1,5 +1,7 @@
 package org.chainmail.device.keys;
 
+import org.chainmail.device.chain.Continuations;
+import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -135,6 +137,9 @@ public final class Grants {
 
   private void grantIfReady() {
     Standing standing = state.view().standing();
+    if (standing.isForked() && state.view().isTrusted() && wrapper.mayWrap()) {
+      grantAfterFork();
+    }
     if (standing.isForked() || !state.view().isTrusted()) {
       wishes.clear();
       newcomers.clear();
@@ -153,6 +158,29 @@ public final class Grants {
       newcomers.clear();
       directory.lookUp(users, task.after(devices -> grant(devices.orElse(List.of()))));
     }
+  }
+
+  /** The other branch may have removed anyone, and a successor leaves out those whom it did. */
+  private void grantAfterFork() {
+    View view = state.view();
+    Optional<View> successor =
+        Continuations.of(view, state.store())
+            .map(next -> state.store().view(state.parts().line(next).getLast()))
+            .filter(next -> next.isTrusted() && !next.standing().isForked());
+    wishes.forEach(
+        (device, epochs) -> {
+          UserId user = device.subject();
+          List<Wrap> wraps = new ArrayList<>();
+          if (state.isMember()
+              && !view.awaitsDating()
+              && (user.equals(state.user())
+                  || successor.filter(next -> next.access().isMember(user)).isPresent())) {
+            wrap(keysWishedFor(epochs), new byte[0], List.of(device), wraps);
+          }
+          if (!wraps.isEmpty()) {
+            send(wraps, _ -> {});
+          }
+        });
   }
 
   private void grant(List<Certificate> newDevices) {

@@ -209,7 +209,7 @@ public final class KeyFinder {
         keyring.unopened().isEmpty()
             ? Map.of()
             : Maps.filterKeys(keyring.unopened(), epoch -> !keyring.has(epoch));
-    if (unopened.isEmpty() || state.view().standing().isForked()) {
+    if (unopened.isEmpty()) {
       wishes = null;
       awaitedSenders = TreePSet.empty();
       newestMissing = -1;

@@ -188,7 +188,7 @@ public final class Announcer {
         return stored.index() - 1;
       }
       Item item = items.of(stored);
-      if (telling && item != null) {
+      if (telling && item != null && item.index() <= state.view().standing().lastToAnnounce()) {
         tell(item);
         if (LockedMessages.isLocked(stored.entry(), state.view().keyring())) {
           locked().addIfLocked(stored);

@@ -241,18 +241,19 @@ public final class Intake {
   }
 
   private void take(Delivery delivery, boolean answersRead, String node) {
-    if (state.view().standing().isForked()) {
+    long lastWanted = state.view().standing().lastToFetch();
+    if (state.view().head().index() >= lastWanted) {
       return;
     }
     Receipt receipt = null;
     try {
       gap.hint(Protos.index(delivery.getHead()));
       learnLateErasure(delivery, state.view().chain());
-      if (acceptShared(delivery)) {
+      if (!state.view().standing().isForked() && acceptShared(delivery)) {
         return;
       }
       receipt = verifier.receiptOf(state.id(), delivery);
-      if (receipt != null) {
+      if (receipt != null && receipt.head().index() <= lastWanted) {
         boolean wasHeldUp = unexplainedErasure >= 0;
         take(delivery, receipt, answersRead);
         if (!wasHeldUp && unexplainedErasure >= 0) {

@@ -1,5 +1,14 @@
 package org.chainmail.device.wards;
 
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.evidence.Beyond;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.Payload;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,22 +22,34 @@ import org.chainmail.protocol.evidence.Extent;
 final class CorrectedMessages {
   private record Replaced(Message message, Message standing) {}
 
+  private record Recorded(Message message, Content content) {}
+
   private final Corrections withinRange = new Corrections(List.of(), _ -> Optional.empty());
   private final List<Replaced> replaced = new ArrayList<>();
   private final List<Extent.Mark> marks = new ArrayList<>();
 
-  private boolean lacksLaterEntries;
+  private final List<Replaced> withdrawn = new ArrayList<>();
+  private final Map<Long, Recorded> versions = new LinkedHashMap<>();
 
-  /** Any of them may be a correction. */
-  void setLacksLaterEntries(boolean lacks) {
-    lacksLaterEntries = lacks;
+  private final boolean hasEarlierPart;
+  private long first = Long.MAX_VALUE;
+
+  CorrectedMessages(boolean hasEarlierPart) {
+    this.hasEarlierPart = hasEarlierPart;
   }
 
   /** For each message of the range. The annotations must be complete for it. */
   void add(Message message, Annotations annotations) {
     withinRange.add(message);
+    first = Math.min(first, message.index());
     annotations.successorOf(message).ifPresent(by -> replaced.add(new Replaced(message, by)));
-    if (lacksLaterEntries || annotations.mayBeCorrected(message)) {
+    annotations.withdrawalOf(message).ifPresent(by -> withdrawn.add(new Replaced(message, by)));
+    annotations
+        .asRecorded(message)
+        .content()
+        .filter(it -> !message.disowned() && (it.corrects().isPresent() || message.miscorrects()))
+        .ifPresent(it -> versions.put(message.index(), new Recorded(message, it)));
+    if (annotations.mayBeCorrected(message)) {
       marks.add(new Extent.Mark(message.index(), Extent.Mark.Kind.MAY_BE_CORRECTED));
     }
     annotations
@@ -60,6 +81,56 @@ final class CorrectedMessages {
   }
 
   List<Extent.Mark> marks() {
-    return marks;
+    Stream<Extent.Mark> tooLargeToState =
+        completedElsewhere()
+            .filter(it -> completionOf(it).isEmpty())
+            .map(it -> new Extent.Mark(it.message.index(), Extent.Mark.Kind.MAY_BE_CORRECTED));
+    return Stream.concat(marks.stream(), tooLargeToState).toList();
+  }
+
+  Beyond beyond(boolean lacksEntries) {
+    return new Beyond(
+        lacksEntries,
+        withdrawn.stream()
+            .filter(
+                it ->
+                    withinRange
+                        .withdrawalOf(it.message)
+                        .filter(shown -> shown.hash().equals(it.standing.hash()))
+                        .isEmpty())
+            .map(
+                it ->
+                    new Beyond.Withdrawal(
+                        it.message.index(), it.standing.index(), it.standing.atMillis()))
+            .toList(),
+        completedElsewhere().flatMap(it -> completionOf(it).stream()).toList());
+  }
+
+  private Stream<Recorded> completedElsewhere() {
+    return versions.values().stream()
+        .filter(
+            it ->
+                (it.message.miscorrects() && mayCiteBeforeRange(it))
+                    || !withinRange.asRecorded(it.message).content().equals(Optional.of(it.content)));
+  }
+
+  private boolean mayCiteBeforeRange(Recorded version) {
+    return hasEarlierPart || version.content.cites().orElseThrow().index() < first;
+  }
+
+  private static Optional<Beyond.Completion> completionOf(Recorded version) {
+    Content all = version.content;
+    Content wordless =
+        new Content("", all.urgent(), all.cites(), all.file(), all.version(), all.extensions());
+    return MalformedException.orEmpty(() -> Optional.of(wordless.toPayload()))
+        .map(it -> new Beyond.Completion(version.message.index(), it.type(), it.bytes()));
+  }
+
+  /** Of the file that members got with a message, which an earlier version may have chosen. */
+  List<Hash> chunksOf(long index, Payload written) {
+    Recorded version = versions.get(index);
+    return version == null
+        ? Content.chunksIn(written)
+        : version.content.file().map(Attachment::chunks).orElse(List.of());
   }
 }

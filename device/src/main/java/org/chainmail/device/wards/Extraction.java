@@ -76,13 +76,14 @@ public final class Extraction implements Parts {
   private final List<Long> disowned = new ArrayList<>();
   private final Deque<StoredEntry> page = new ArrayDeque<>();
   private final DatedRange range;
-  private final CorrectedMessages corrected = new CorrectedMessages();
+  private CorrectedMessages corrected = new CorrectedMessages(false);
   private final ConversationReading reading;
   private final Consumer<Callback<Summary>> catchUp;
   private long first = -1;
   private long last = -1;
   private long lastLocked = -1;
   private boolean anyRead;
+ private boolean lacksEntries;
   private long messages;
   private long unreadable;
   private long files;
@@ -140,7 +141,14 @@ public final class Extraction implements Parts {
     Countdown.forEach(
         active().state.parts().line(id),
         (part, done) -> conversations.get(part).askWitness(done),
-        () -> later(() -> findRange(0, active().summary().shown())));
+        () -> later(this::findRange));
+  }
+
+  private void findRange() {
+    Summary summary = active().summary();
+    lacksEntries = lacksEntriesFrom(summary);
+ corrected = new CorrectedMessages(summary.charter().restored().isPresent());
+    findRange(0, summary.shown());
   }
 
   private void findRange(long from, long through) {
@@ -216,14 +224,14 @@ public final class Extraction implements Parts {
       later(this::annotate);
     } else {
       Annotations annotations = reading.annotationsSince(first, summary);
-      corrected.setLacksLaterEntries(lacksEntriesFrom(summary));
+      
       later(() -> findCorrected(first, annotations));
     }
   }
 
   /** Whether a receipt shows entries, here or in a later part, that the device has not read. */
   private boolean lacksEntriesFrom(Summary part) {
-    return part.status().missing().isPresent()
+    return part.status().missing().isPresent() || part.shown() < part.head().index()
         || part.status().state() == Status.State.FORKED
         || part.successor()
             .filter(next -> lacksEntriesFrom(conversations.get(next).summary()))
@@ -300,7 +308,7 @@ public final class Extraction implements Parts {
             untilMillis,
             disowned,
             corrected.corrections(),
-            Optional.of(corrected.marks()));
+            Optional.of(corrected.marks()), corrected.beyond(lacksEntries));
     write(
         () ->
             copy(
@@ -333,11 +341,12 @@ public final class Extraction implements Parts {
       Disclosure disclosure =
           key == null ? Disclosure.NOTHING : MessageBody.disclose(key, false, entry);
       Optional<Letter> letter = MessageBody.open(disclosure, entry);
-      List<Hash> chunks = letter.map(it -> Content.chunksIn(it.payload())).orElse(List.of());
+      long index = stored.index();
+ List<Hash> chunks = letter.map(it -> corrected.chunksOf(index, it.payload())).orElse(List.of());
       messages++;
       unreadable += letter.isPresent() ? 0 : 1;
       if (!chunks.isEmpty()) {
-        long next = stored.index() + 1;
+        long next = index + 1;
         fetchFile(
             chunks,
             new ArrayList<>(),

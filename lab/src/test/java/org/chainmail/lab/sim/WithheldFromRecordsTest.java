@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.protocol.Control;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,13 +46,20 @@ class WithheldFromRecordsTest extends DisasterWard {
   }
 
   @Test
-  void anExtractSaysThatItsMessagesMayBeCorrected() throws IOException {
+  void aFormerMembersNewDeviceSaysThatItLacksTheKey() {
+    change(sister, new Control.Members(List.of(doctor.user()), List.of()));
+    switchOff(doctor);
+
+    assertThat(summaryOn(enrol("doctor"), ward).status().waitingFor()).contains(Status.Wait.KEY);
+  }
+
+  @Test
+  void anExtractSaysThatItLacksEntries() throws IOException {
     byte[] file = whole(nurse, it -> it.conversation(ward).extract(0, Long.MAX_VALUE));
 
     Audit.Finding found =
         new Audit(site.authority().trust(), _ -> false)
             .check(new ByteArrayInputStream(file), (_, _, _) -> {});
-    assertThat(((Audit.SoundExtract) found).extent().marks().orElseThrow())
-        .containsExactly(new Extent.Mark(1, Extent.Mark.Kind.MAY_BE_CORRECTED));
+    assertThat(((Audit.SoundExtract) found).extent().beyond().lacksEntries()).isTrue();
   }
 }

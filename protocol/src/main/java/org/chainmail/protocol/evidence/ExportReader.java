@@ -26,7 +26,7 @@ import org.chainmail.protocol.Trust;
 final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
-  static final int EXTRACT_VERSION = 5;
+  
 
   /** As {@link #VERSION}, but the successor's opening follows in place of the signature. */
   static final int CONTINUED_VERSION = 6;
@@ -56,7 +56,7 @@ final class ExportReader {
 
   private SignedHead readOpening(Decoder opening) {
     version = opening.u8();
-    if (version < FIRST_VERSION || version > CONTINUED_VERSION) {
+    if (version < FIRST_VERSION || version > Extent.NEWEST_VERSION) {
       throw opening.malformed("has format version " + version + ", which this release cannot read");
     }
     SignedHead signed = SignedHead.read(opening);
@@ -65,7 +65,7 @@ final class ExportReader {
         listedKeys.put(Purpose.EPOCH_KEY.hash(key), new Disclosure(Disclosure.Kind.EPOCH_KEY, key));
       }
     }
-    if (version >= FIRST_EXTRACT_VERSION && version <= EXTRACT_VERSION) {
+    if (version >= FIRST_EXTRACT_VERSION && version != CONTINUED_VERSION) {
       extent = Optional.of(Extent.read(opening, version));
     }
     return signed;

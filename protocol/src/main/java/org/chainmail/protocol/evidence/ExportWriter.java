@@ -30,7 +30,7 @@ public final class ExportWriter {
       throws IOException {
     this(extent.isPresent(), exporter, target);
     Encoder opening =
-        opening(extract ? ExportReader.EXTRACT_VERSION : ExportReader.VERSION, receipt);
+        opening(extent.map(Extent::version).orElse(ExportReader.VERSION), receipt);
     extent.ifPresent(it -> it.write(opening));
     writeBlock(opening.toBytes());
   }

@@ -11,7 +11,7 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 
 /**
- * Which part of a conversation an extract holds. The last six are only its exporter's word.
+ * Which part of a conversation an extract holds. All from the title on are only its exporter's word.
  *
  * @param snapshot the checkpoint from which it is verified, or no bytes to start at entry 0
  * @param first the first entry of the range. Messages before it lack their bodies
@@ -29,7 +29,7 @@ public record Extent(
     long untilMillis,
     List<Long> disowned,
     List<Correction> correctedLater,
-    Optional<List<Mark>> marks) {
+    Optional<List<Mark>> marks, Beyond beyond) {
   /**
    * The message at {@code index} was replaced by the one at {@code by}.
    *
@@ -53,6 +53,7 @@ public record Extent(
   private static final List<Mark.Kind> KINDS = List.of(Mark.Kind.values());
   private static final int VERSION_WITH_CORRECTIONS = 4;
   private static final int VERSION_WITH_MARKS = 5;
+  static final int NEWEST_VERSION = 7;
 
   /**
    * The checkpoint to start from, or -1. It lies beyond the reach of any base in the range, so
@@ -73,15 +74,21 @@ public record Extent(
     return start;
   }
 
+  /** The oldest that can hold it, so that an auditor need not update without cause. */
+  int version() {
+    return beyond.equals(Beyond.NOTHING) ? VERSION_WITH_MARKS : NEWEST_VERSION;
+  }
+
   Encoder write(Encoder out) {
     last.write(out.blob(snapshot).u64(first)).blob(title.getBytes(StandardCharsets.UTF_8));
-    return out.u64(fromMillis)
+    out.u64(fromMillis)
         .u64(untilMillis)
         .list(disowned, (index, o) -> o.u64(index))
         .list(
             correctedLater,
             (it, o) -> o.u64(it.index).u64(it.by).optional(it.part, ConversationId::write))
         .list(marks.orElseThrow(), (it, o) -> o.u64(it.index).u8(KINDS.indexOf(it.kind)));
+ return version() == NEWEST_VERSION ? beyond.write(out) : out;
   }
 
   static Extent read(Decoder in, int version) {
@@ -104,6 +111,6 @@ public record Extent(
                         hasMarks ? it.optional(ConversationId::read) : Optional.empty())),
         hasMarks
             ? Optional.of(in.list(it -> new Mark(it.u64(), it.choice(KINDS))))
-            : Optional.empty());
+            : Optional.empty(), version == NEWEST_VERSION ? Beyond.read(in) : Beyond.NOTHING);
   }
 }

@@ -1,0 +1,168 @@
+package org.chainmail.cli;
+
+import org.chainmail.client.Message;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Transcripts, exports and extracts of any dates, through {@code audit} and through the Python
+ * verifier, give each message the words, patient, file and standing that {@code read} does.
+ */
+class RecordsAgreeTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String PYTHON = "/usr/bin/python3";
+  private static final Pattern LAST_CORRECTION = Pattern.compile("(?s).*CORRECTED: #(\\d+)");
+
+  private record Said(String text, Optional<Long> correctedBy, boolean withdrawn) {}
+
+  private final Map<String, Said> read = new LinkedHashMap<>();
+  @TempDir Path folder;
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("records.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void allSayWhatTheWardRead(long seed) throws Exception {
+    EditedWard ward = new EditedWard(seed);
+    Path anchor = Files.write(folder.resolve("anchor"), ward.anchor());
+    List<Message> messages = new ArrayList<>();
+    for (EditedWard.Read each : ward.read()) {
+      messages.add(each.message());
+      read.put(each.message().conversation() + "#" + each.message().index(), asRead(each));
+    }
+    checkTranscript(ward.file(it -> it.conversation(ward.id).history().transcript(_ -> "then")));
+    List<Path> files = new ArrayList<>();
+    files.add(write("all", ward.file(it -> it.conversation(ward.id).history().exportWard(true))));
+    assertThat(audited(files.getFirst(), anchor)).isEqualTo(read);
+    for (int i = 0; i < messages.size(); i++) {
+      Message first = messages.get(i);
+      long until = first.atMillis() + 1 + (i % 3) * 25_000;
+      byte[] extract =
+          ward.file(it -> it.conversation(first.conversation()).extract(first.atMillis(), until));
+      files.add(write("extract" + i, extract));
+      assertThat(read).containsAllEntriesOf(audited(files.getLast(), anchor));
+    }
+
+    assumeTrue(
+        new File(PYTHON).canExecute() && python("-c", "import nacl, cryptography").waitFor() == 0);
+    for (Path file : files) {
+      Map<String, Said> verified = verified(file, anchor);
+      assertThat(verified).isNotEmpty();
+      assertThat(read).containsAllEntriesOf(verified);
+    }
+  }
+
+  private Path write(String name, byte[] bytes) throws IOException {
+    return Files.write(folder.resolve(name), bytes);
+  }
+
+  /** Records keep the words of a withdrawn message, which {@code read} hides. */
+  private static Said asRead(EditedWard.Read each) throws IOException {
+    JsonNode row = JSON.readTree(MessageLines.json(each.message(), each.annotations()).toString());
+    Said said = saidIn(row);
+    return said.withdrawn
+        ? new Said(
+            each.annotations().asRecorded(each.message()).text().orElseThrow(),
+            said.correctedBy,
+            true)
+        : said;
+  }
+
+  private static Said saidIn(JsonNode row) {
+    return new Said(
+        row.get("text").asText(),
+        Optional.of(row.get("corrected_by")).filter(by -> !by.isNull()).map(JsonNode::asLong),
+        row.has("withdrawn_by"));
+  }
+
+  private static Said saidIn(String text, String notes) {
+    Matcher corrected = LAST_CORRECTION.matcher(notes);
+    return new Said(
+        text,
+        corrected.lookingAt() ? Optional.of(Long.parseLong(corrected.group(1))) : Optional.empty(),
+        notes.contains("WITHDRAWN"));
+  }
+
+  private void checkTranscript(byte[] transcript) {
+    assertThat(
+            Pattern.compile("\n  then((?:\n  \\S.*)*)\n    (.*)")
+                .matcher(new String(transcript, UTF_8))
+                .results()
+                .map(entry -> saidIn(entry.group(2), entry.group(1))))
+        .containsExactlyElementsOf(read.values());
+  }
+
+  private static Map<String, Said> audited(Path file, Path anchor) throws IOException {
+    Path saved = Path.of(file + "-files");
+    StringWriter printed = new StringWriter();
+    String[] command = {
+      "audit", file.toString(), "--anchor=" + anchor, "--files=" + saved, "--messages", "--json"
+    };
+    assertThat(Main.run(new PrintWriter(printed), new PrintWriter(new StringWriter()), command))
+        .isEqualTo(Exit.DONE);
+    Map<String, Said> all = new LinkedHashMap<>();
+    for (String line : printed.toString().lines().toList()) {
+      JsonNode row = JSON.readTree(line);
+      if (row.has("text")) {
+        all.put(row.get("conversation").asText() + "#" + row.get("index"), saidIn(row));
+      }
+      if (row.has("file_sha256") && row.get("text").asText().contains("[file ")) {
+        assertThat(row.get("text").asText())
+            .contains("[file " + Files.readString(saved.resolve(row.get("index").asText())) + ",");
+      }
+    }
+    assertThat(all).isNotEmpty();
+    return all;
+  }
+
+  private static Map<String, Said> verified(Path file, Path anchor) throws Exception {
+    Process verifier = python("-m", "verifier", file.toString(), anchor.toString());
+    String printed = new String(verifier.getInputStream().readAllBytes(), UTF_8);
+    assertThat(verifier.waitFor()).as(printed).isZero();
+    Map<String, Said> all = new LinkedHashMap<>();
+    String part = "";
+    for (String line : printed.lines().toList()) {
+      int words = line.indexOf('"');
+      if (words < 0) {
+        part = line.substring("sound: ".length(), line.indexOf(','));
+      } else {
+        all.put(
+            part + "#" + line.substring(0, line.indexOf(' ')),
+            saidIn(JSON.readTree(line.substring(words)).asText(), line.substring(0, words)));
+      }
+    }
+    return all;
+  }
+
+  private static Process python(String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(PYTHON, "-B"));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .directory(new File("../conformance"))
+        .redirectErrorStream(true)
+        .start();
+  }
+}

@@ -1,11 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.evidence.Audit;
-import org.chainmail.protocol.MalformedException;
-import org.chainmail.protocol.evidence.Beyond;
-import org.chainmail.client.content.Attachment;
-import org.chainmail.client.Payload;
-import java.util.stream.Stream;
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -30,7 +27,10 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.evidence.Beyond;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.Extent;
 
@@ -103,7 +103,7 @@ final class AuditedMessages {
 
   AuditedMessages(Survey survey, BiPredicate<Entry, Long> disowns, Optional<Extent> extent) {
     this.disowns = disowns;
- authors = survey.authors;
+    authors = survey.authors;
     this.extent = extent;
     marks = extent.flatMap(Extent::marks).map(Set::copyOf);
     extent.ifPresent(
@@ -116,7 +116,6 @@ final class AuditedMessages {
     for (Row row : survey.bearingOnEarlier) {
       Message message = message(row);
       later.put(message.hash(), message);
-      
     }
     annotations =
         new Annotations(
@@ -134,9 +133,10 @@ final class AuditedMessages {
   /** In the order of the chain. */
   Line lineOf(Head head, Entry entry, Disclosure disclosure) {
     Message message = message(new Row(head, entry, disclosure));
-    
+
     annotations.addIfVersion(message);
-    Optional<Content> content = annotations.asRecorded(message).content().map(it -> completed(head.index(), it).orElse(it));
+    Optional<Content> content =
+        annotations.asRecorded(message).content().map(it -> completed(head.index(), it).orElse(it));
     Optional<String> text = content.map(Content::describe);
     boolean isCompleted = completedElsewhere.containsKey(head.index());
     boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
@@ -214,7 +214,12 @@ final class AuditedMessages {
                 .map(
                     it ->
                         new Content(
-                            own.text(), it.urgent(), it.cites(), it.file(), it.version(), it.extensions())));
+                            own.text(),
+                            it.urgent(),
+                            it.cites(),
+                            it.file(),
+                            it.version(),
+                            it.extensions())));
   }
 
   private String corrected(Extent.Correction later) {
@@ -246,9 +251,9 @@ final class AuditedMessages {
     Optional<Letter> letter = MessageBody.open(row.disclosure, row.entry);
     boolean miscorrects =
         citationIn(letter)
-            .flatMap(cited -> authors.getOrDefault(cited.hash(), Optional.empty()))
-            .filter(author -> !author.equals(row.entry.sender().subject()))
-            .isPresent()
+                .flatMap(cited -> authors.getOrDefault(cited.hash(), Optional.empty()))
+                .filter(author -> !author.equals(row.entry.sender().subject()))
+                .isPresent()
             || letter
                 .flatMap(it -> Content.in(it.payload()))
                 .flatMap(own -> completed(row.head.index(), own))

@@ -16,7 +16,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.chainmail.client.Letter;
 import org.chainmail.client.content.Attachment;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.TranscriptParts;
@@ -190,7 +189,7 @@ final class ExtractReport implements Audit.Reader {
             .put("exported_by", exporter)
             .put("revoked_nodes", revokedNodes)
             .put("title", extent.title())
-.put("lacks_entries", extent.beyond().lacksEntries())
+            .put("lacks_entries", extent.beyond().lacksEntries())
             .put("from", Instant.ofEpochMilli(extent.fromMillis()))
             .put("until", Instant.ofEpochMilli(extent.untilMillis()))
             .put("members", everyone)

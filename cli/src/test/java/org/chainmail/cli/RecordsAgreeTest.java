@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.client.Message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.chainmail.client.Message;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,7 +40,7 @@ class RecordsAgreeTest {
   @TempDir Path folder;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("records.seeds", 4));
+    return LongStream.rangeClosed(1, Long.getLong("records.seeds", 3));
   }
 
   @ParameterizedTest

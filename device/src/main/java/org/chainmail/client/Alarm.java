@@ -16,7 +16,8 @@ public sealed interface Alarm {
   /**
    * The relay signed two histories. The evidence verifies offline.
    *
-   * @param agreedAtMost the last index that both may share, or the device's head then if that was lower
+   * @param agreedAtMost the last index that both may share, or the device's head then if that was
+   *     lower
    */
   record Fork(long agreedAtMost, Evidence evidence, long atMillis) implements Alarm {}
 }

@@ -29,6 +29,8 @@ public final class Corrections {
   /** A hash names a message. The author is here so that only the author can correct it. */
   private record Name(UserId author, Hash hash) {}
 
+  private record Known(Message correction, Place through) {}
+
   private final List<ConversationId> parts;
   private final Function<Citation, Optional<Message>> find;
   private final Comparator<Place> along;
@@ -41,7 +43,7 @@ public final class Corrections {
   private final Map<UserId, Place> lastIllegible = new HashMap<>();
 
   /** By a correction's place, how far its device had got. */
-  private final NavigableMap<Place, Place> known;
+  private final NavigableMap<Place, Known> known;
 
   private Optional<Place> lastUnread = Optional.empty();
 
@@ -70,7 +72,7 @@ public final class Corrections {
       message
           .content()
           .flatMap(Content::version)
-          .ifPresent(version -> known.put(Place.of(message), version.known()));
+          .ifPresent(version -> known.put(Place.of(message), new Known(message, version.known())));
       link(message);
     } else if (message.content().isPresent() && lineOf(message).isPresent()) {
       link(message);
@@ -143,10 +145,20 @@ public final class Corrections {
 
   /**
    * Whether some correction from a place on was written without an entry. That may be a version
-   * which was written later, though it landed first.
+   * which was written later, though it landed first. Or it seems to keep something that its author
+   * left out, and the entry may be the withdrawal that ended that.
    */
   public boolean needs(Place entry, Place since) {
-    return known.tailMap(since).values().stream().anyMatch(had -> isAfter(entry, had));
+    return known.tailMap(since).values().stream()
+        .anyMatch(
+            had ->
+                isAfter(entry, had.through)
+                    || (gainsAnExtension(had.correction) && mayBeginBy(had.correction, entry)));
+  }
+
+  private boolean gainsAnExtension(Message correction) {
+    return asRecorded(correction).content().orElseThrow().extensions().size()
+        > correction.content().orElseThrow().extensions().size();
   }
 
   /** Whether it corrects a message that is no later than an entry, or is not at hand. */

@@ -1,7 +1,7 @@
 package org.chainmail.device.chain;
 
-import org.chainmail.client.store.Standing;
 import java.util.Set;
+import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;

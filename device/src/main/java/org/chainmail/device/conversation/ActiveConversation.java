@@ -366,6 +366,7 @@ public final class ActiveConversation
   /** Has whatever the authority's word calls for posted, without waiting for a send. */
   public void inspect() {
     safekeeping.heedPolicy();
+    device.sending().warrants().tellIfKeeperIsShutOut(state);
     device.sending().warrants().tellConflicts(state);
     if (device.sending().warrants().areDue(state)) {
       outbox().inspect();

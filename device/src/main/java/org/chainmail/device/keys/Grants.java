@@ -1,7 +1,5 @@
 package org.chainmail.device.keys;
 
-import org.chainmail.device.chain.Continuations;
-import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -12,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +19,7 @@ import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.directory.DirectoryLookups;

@@ -123,6 +123,13 @@ final class Sealer {
       reject(send, Refusal.ON_HOLD);
       return;
     }
+    if (!send.exposed()
+        && isChosenGrowth(control, before, run.access())
+        && services.warrants().shutOutKeeper(run.access())) {
+      run.entries.clear();
+      reject(send, Refusal.TOO_MANY_MEMBERS);
+      return;
+    }
     SeatCheck check =
         new SeatCheck(state.user(), state.roster().cutoffs(), before, control, run.access());
     boolean closes =
@@ -168,6 +175,12 @@ final class Sealer {
         addMessages(run, key, sends.subList(1, sends.size()));
       }
     }
+  }
+
+  /** A successor must have the members that it continues. */
+  private static boolean isChosenGrowth(Control control, Access before, Access after) {
+    return after.members().size() > before.members().size()
+        && !(control instanceof Control.Found found && found.predecessor().isPresent());
   }
 
   /**

@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.chainmail.client.Notice;
 import org.chainmail.client.store.View;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.WantedRoster;
@@ -250,6 +252,31 @@ public record Warrants(
     return access.members().size() == 1
         && access.charter().guest().isPresent()
         && !access.charter().guest().equals(decrees.policy().flatMap(RecordsPolicy::keeper));
+  }
+
+  /** Whether these members leave no seat for the records keeper. */
+  boolean shutOutKeeper(Access access) {
+    return access.members().size() >= Limits.MEMBERS
+        && access.charter().guest().isEmpty()
+        && decrees
+            .policy()
+            .flatMap(RecordsPolicy::keeper)
+            .filter(keeper -> !access.isMember(keeper))
+            .isPresent();
+  }
+
+  /** For a ward that was full before the hospital named a keeper. */
+  public void tellIfKeeperIsShutOut(ConversationState state) {
+    if (shutOutKeeper(state.view().access()) && state.view().access().isAdmin(state.user())) {
+      String text =
+          "“%s” is full, so the records keeper cannot keep it. Remove one member."
+              .formatted(Legible.line(state.view().title()));
+      state
+          .listeners()
+          .notice(
+              new Notice(
+                  "full-" + state.id(), Notice.Kind.MEMBERS, text, state.steps().wallMillis()));
+    }
   }
 
   private Optional<Control> changeOfKeeper(ConversationState state) {

@@ -1,21 +1,21 @@
 package org.chainmail.device.wards;
 
-import org.chainmail.protocol.MalformedException;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.evidence.Beyond;
-import org.chainmail.client.content.Attachment;
-import org.chainmail.client.content.Content;
-import org.chainmail.client.Payload;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.evidence.Beyond;
 import org.chainmail.protocol.evidence.Extent;
 
 /** Finds what a reader who has only a range of messages could not know of them. */
@@ -111,7 +111,10 @@ final class CorrectedMessages {
         .filter(
             it ->
                 (it.message.miscorrects() && mayCiteBeforeRange(it))
-                    || !withinRange.asRecorded(it.message).content().equals(Optional.of(it.content)));
+                    || !withinRange
+                        .asRecorded(it.message)
+                        .content()
+                        .equals(Optional.of(it.content)));
   }
 
   private boolean mayCiteBeforeRange(Recorded version) {

@@ -19,7 +19,6 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
@@ -83,7 +82,7 @@ public final class Extraction implements Parts {
   private long last = -1;
   private long lastLocked = -1;
   private boolean anyRead;
- private boolean lacksEntries;
+  private boolean lacksEntries;
   private long messages;
   private long unreadable;
   private long files;
@@ -147,7 +146,7 @@ public final class Extraction implements Parts {
   private void findRange() {
     Summary summary = active().summary();
     lacksEntries = lacksEntriesFrom(summary);
- corrected = new CorrectedMessages(summary.charter().restored().isPresent());
+    corrected = new CorrectedMessages(summary.charter().restored().isPresent());
     findRange(0, summary.shown());
   }
 
@@ -224,14 +223,15 @@ public final class Extraction implements Parts {
       later(this::annotate);
     } else {
       Annotations annotations = reading.annotationsSince(first, summary);
-      
+
       later(() -> findCorrected(first, annotations));
     }
   }
 
   /** Whether a receipt shows entries, here or in a later part, that the device has not read. */
   private boolean lacksEntriesFrom(Summary part) {
-    return part.status().missing().isPresent() || part.shown() < part.head().index()
+    return part.status().missing().isPresent()
+        || part.shown() < part.head().index()
         || part.status().state() == Status.State.FORKED
         || part.successor()
             .filter(next -> lacksEntriesFrom(conversations.get(next).summary()))
@@ -308,7 +308,8 @@ public final class Extraction implements Parts {
             untilMillis,
             disowned,
             corrected.corrections(),
-            Optional.of(corrected.marks()), corrected.beyond(lacksEntries));
+            Optional.of(corrected.marks()),
+            corrected.beyond(lacksEntries));
     write(
         () ->
             copy(
@@ -342,7 +343,8 @@ public final class Extraction implements Parts {
           key == null ? Disclosure.NOTHING : MessageBody.disclose(key, false, entry);
       Optional<Letter> letter = MessageBody.open(disclosure, entry);
       long index = stored.index();
- List<Hash> chunks = letter.map(it -> corrected.chunksOf(index, it.payload())).orElse(List.of());
+      List<Hash> chunks =
+          letter.map(it -> corrected.chunksOf(index, it.payload())).orElse(List.of());
       messages++;
       unreadable += letter.isPresent() ? 0 : 1;
       if (!chunks.isEmpty()) {

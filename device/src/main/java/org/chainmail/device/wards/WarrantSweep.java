@@ -33,6 +33,7 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
             steps.task(() -> inspect(id, then)).in(steps.chance().nextLong(MOST_PAUSE_MILLIS));
           } else {
             conversations.get(id).safekeeping.heedPolicy();
+            warrants.tellIfKeeperIsShutOut(state);
             then.run();
           }
         });

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
@@ -16,6 +18,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +67,18 @@ class KeeperDutiesTest extends DisasterWard {
     assertThat(now(keeper, DeviceCore::notices))
         .extracting(Notice::kind)
         .containsExactly(Notice.Kind.ERASURE);
+  }
+
+  @Test
+  void aWardMustLeaveItASeat() {
+    List<UserId> others =
+        IntStream.range(1, Limits.MEMBERS).mapToObj(it -> new UserId("u" + it)).toList();
+    NewConversation plan = NewConversation.of("All nurses", others);
+
+    sister.run(it -> it.found(plan, it.newSendId(), noted()));
+    settle();
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.TOO_MANY_MEMBERS));
   }
 
   private static void sendMany(DeviceCore core, ConversationId id, int count) {

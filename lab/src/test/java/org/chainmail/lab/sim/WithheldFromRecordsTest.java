@@ -1,19 +1,18 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.protocol.Control;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.chainmail.client.Status;
 import org.chainmail.client.content.Content;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.world.Network;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.evidence.Audit;
-import org.chainmail.protocol.evidence.Extent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

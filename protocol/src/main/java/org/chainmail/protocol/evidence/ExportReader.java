@@ -26,7 +26,6 @@ import org.chainmail.protocol.Trust;
 final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
-  
 
   /** As {@link #VERSION}, but the successor's opening follows in place of the signature. */
   static final int CONTINUED_VERSION = 6;

@@ -29,8 +29,7 @@ public final class ExportWriter {
       Receipt receipt, Optional<Extent> extent, Signer exporter, OutputStream target)
       throws IOException {
     this(extent.isPresent(), exporter, target);
-    Encoder opening =
-        opening(extent.map(Extent::version).orElse(ExportReader.VERSION), receipt);
+    Encoder opening = opening(extent.map(Extent::version).orElse(ExportReader.VERSION), receipt);
     extent.ifPresent(it -> it.write(opening));
     writeBlock(opening.toBytes());
   }

@@ -11,7 +11,8 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 
 /**
- * Which part of a conversation an extract holds. All from the title on are only its exporter's word.
+ * Which part of a conversation an extract holds. All from the title on are only its exporter's
+ * word.
  *
  * @param snapshot the checkpoint from which it is verified, or no bytes to start at entry 0
  * @param first the first entry of the range. Messages before it lack their bodies
@@ -29,7 +30,8 @@ public record Extent(
     long untilMillis,
     List<Long> disowned,
     List<Correction> correctedLater,
-    Optional<List<Mark>> marks, Beyond beyond) {
+    Optional<List<Mark>> marks,
+    Beyond beyond) {
   /**
    * The message at {@code index} was replaced by the one at {@code by}.
    *
@@ -88,7 +90,7 @@ public record Extent(
             correctedLater,
             (it, o) -> o.u64(it.index).u64(it.by).optional(it.part, ConversationId::write))
         .list(marks.orElseThrow(), (it, o) -> o.u64(it.index).u8(KINDS.indexOf(it.kind)));
- return version() == NEWEST_VERSION ? beyond.write(out) : out;
+    return version() == NEWEST_VERSION ? beyond.write(out) : out;
   }
 
   static Extent read(Decoder in, int version) {
@@ -111,6 +113,7 @@ public record Extent(
                         hasMarks ? it.optional(ConversationId::read) : Optional.empty())),
         hasMarks
             ? Optional.of(in.list(it -> new Mark(it.u64(), it.choice(KINDS))))
-            : Optional.empty(), version == NEWEST_VERSION ? Beyond.read(in) : Beyond.NOTHING);
+            : Optional.empty(),
+        version == NEWEST_VERSION ? Beyond.read(in) : Beyond.NOTHING);
   }
 }

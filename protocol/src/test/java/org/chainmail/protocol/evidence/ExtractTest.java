@@ -72,7 +72,8 @@ class ExtractTest {
             1,
             List.of(),
             List.of(),
-            Optional.of(List.of()), Beyond.NOTHING);
+            Optional.of(List.of()),
+            Beyond.NOTHING);
     ExportWriter writer = new ExportWriter(chain.receipt(), Optional.of(extent), WARD.bob, file);
     List<Entry> entries = tamper.apply(chain.entries);
     for (int index = snapshot.length == 0 ? 0 : Limits.CHECKPOINT_INTERVAL;

@@ -84,7 +84,23 @@ class UnwitnessedLeaderTest {
     } finally {
       witness.answerToChanges.complete(true);
     }
-    assertThat(shown).containsExactly("remove nurse", "stop dose");
+    await().until(() -> List.copyOf(shown), List.of("remove nurse", "stop dose")::equals);
+  }
+
+  @Test
+  void aLeaderThatOnceFailedToLodgeARemovalShowsLaterCommits() {
+    witness.answerToChanges = CompletableFuture.completedFuture(false);
+    cluster.leader(0).machines.get(0).propose("remove nurse").join();
+    await().until(() -> witness.changes.size() > 1);
+    witness.answerToChanges = CompletableFuture.completedFuture(true);
+
+    Queue<String> shown = new ConcurrentLinkedQueue<>();
+    await().ignoreExceptions().until(() -> {
+      ListMachine leader = cluster.leader(0).machines.get(0);
+      leader.beforeApplying = () -> leader.replica().show(0, () -> shown.add("receipt"));
+      leader.propose("stop dose").join();
+      return !shown.isEmpty();
+    });
   }
 
   @Test

@@ -95,12 +95,15 @@ class UnwitnessedLeaderTest {
     witness.answerToChanges = CompletableFuture.completedFuture(true);
 
     Queue<String> shown = new ConcurrentLinkedQueue<>();
-    await().ignoreExceptions().until(() -> {
-      ListMachine leader = cluster.leader(0).machines.get(0);
-      leader.beforeApplying = () -> leader.replica().show(0, () -> shown.add("receipt"));
-      leader.propose("stop dose").join();
-      return !shown.isEmpty();
-    });
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              ListMachine leader = cluster.leader(0).machines.get(0);
+              leader.beforeApplying = () -> leader.replica().show(0, () -> shown.add("receipt"));
+              leader.propose("stop dose").join();
+              return !shown.isEmpty();
+            });
   }
 
   @Test

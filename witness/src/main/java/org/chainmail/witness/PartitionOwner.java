@@ -115,7 +115,8 @@ final class PartitionOwner {
     refused = around.meters().counter("chainmail.witness.refused");
     holdings = new Holdings(store, directory, around.meters().counter("chainmail.witness.forks"));
     copies = new CopyTaker(store, holdings, trust, directory);
-    standing = new Standing(store, around.signer().certificate().subject().name(), nanoTime);
+    standing =
+        new Standing(store, directory, around.signer().certificate().subject().name(), nanoTime);
     feeds = new Feeds(dialler, new CopyMaker(store, holdings), standing, nanoTime);
     leftovers = new Leftovers(store, standing);
     datings = new Datings(store, around, this::mayOwn, feeds::pass, nanoTime);

@@ -17,8 +17,10 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.witness.FeedMark;
 import org.chainmail.wire.witness.Told;
@@ -60,6 +62,7 @@ final class Standing {
 
   private final ConversationStore store;
   private final LongSupplier nanoTime;
+  private final DirectoryState directory;
   private final AwaitedHandovers handovers;
   private final Map<String, Source> sources = new HashMap<>();
 
@@ -88,7 +91,12 @@ final class Standing {
   private long reportedAtNanos;
   private volatile Optional<String> whyNotReady = Optional.of("it is starting");
 
-  Standing(ConversationStore store, String certifiedName, LongSupplier nanoTime) {
+  Standing(
+      ConversationStore store,
+      DirectoryState directory,
+      String certifiedName,
+      LongSupplier nanoTime) {
+    this.directory = directory;
     this.store = store;
     this.nanoTime = nanoTime;
     handovers = new AwaitedHandovers(store, certifiedName);
@@ -277,6 +285,7 @@ final class Standing {
         filled
             .filter(this::isStillNeeded)
             .plus(heardOut.filter(it -> fedWhole.has(it) || hasHeard(ownership.witnesses(), it)));
+    awaitUnlistedWitnesses(filled.minus(before).minus(fedWhole));
     current =
         current.plus(heardOut.filter(it -> filled.has(it) && hasHeard(ownership.ownersOf(it), it)));
     ready = ready.filter(this::isStillNeeded).plus(heardOut);
@@ -289,6 +298,24 @@ final class Standing {
     }
     store.facts().write(Changes.of(WitnessTuning.RECORDS, FILLED, filled.encode().toByteArray()));
     return true;
+  }
+
+  /**
+   * No disk is left that knows who owned these before, so any witness that is still certified may
+   * have. A new hospital has no devices, and so nothing to hand over.
+   */
+  private void awaitUnlistedWitnesses(Share filledAfresh) {
+    if (filledAfresh.isEmpty()
+        || directory.deviceCount() == 0
+        || CurrentOwnership.isOnlyAPosition(ownership.ownName())) {
+      return;
+    }
+    directory.servers().stream()
+        .filter(server -> server.role() == Role.WITNESS)
+        .map(server -> server.subject().name())
+        .filter(name -> ownership.witnesses().stream().noneMatch(it -> it.name().equals(name)))
+        .sorted()
+        .forEach(name -> handovers.inherit(name, filledAfresh));
   }
 
   /**

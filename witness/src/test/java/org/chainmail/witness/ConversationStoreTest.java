@@ -22,6 +22,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DiskFolder;
 import org.chainmail.storage.RocksDatabase;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -154,7 +155,7 @@ class ConversationStoreTest {
     long[] nanos = {0};
     run(
         store -> {
-          Standing standing = new Standing(store, "w1", () -> nanos[0]);
+          Standing standing = new Standing(store, new DirectoryState(), "w1", () -> nanos[0]);
           standing.follow(new Ownership(both, "w1", Level.TWO));
           standing.onFrame(standing.onOpen("w2", new UserId("w2")));
           standing.review();

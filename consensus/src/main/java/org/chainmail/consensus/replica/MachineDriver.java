@@ -341,7 +341,7 @@ final class MachineDriver extends StateMachineAdapter {
       return;
     }
     spells++;
- changesLodged = CompletableFuture.completedFuture(true);
+    changesLodged = CompletableFuture.completedFuture(true);
     gate.open();
     if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
       log.info("{} leads in term {}", context, term);

@@ -10,6 +10,7 @@ import static org.chainmail.lab.client.Hospital.saved;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
@@ -67,6 +68,18 @@ class ResumedMemoryTest {
             other::equals);
 
     assertWaitsForTheFirstWitness(ward);
+  }
+
+  @Test
+  @Hospital.Witnesses(3)
+  @KnownIssue(failsAt = "a send at an index that may have been used")
+  void norIfOneOfThreeMissedItAndAnotherHasLostItsDisk() throws IOException {
+    Conversation ward = resumedWithoutWitnesses();
+    List<Server> unaware = hospital.cluster().witnesses().subList(1, 3);
+    unaware.forEach(Server::wipe);
+    hospital.cluster().start(unaware);
+
+    assertIsNotSaved(ward.send("give dose"), ward);
   }
 
   /** It shows only if the send is committed before the leader misses the witnesses. */

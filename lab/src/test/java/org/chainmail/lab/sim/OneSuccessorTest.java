@@ -305,6 +305,14 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "the successors that the nurse is in")
+  void adminsWhoseBranchesHaveDemotedEachOtherFoundOne() {
+    assertThat(continueOnBranchesThatHaveDemotedEachOther())
+        .as("the successors that the nurse is in")
+        .hasSize(1);
+  }
+
+  @Test
   void theWarningOutlastsARestore() {
     List<ConversationId> both = continueOnBranchesThatHaveDemotedEachOther();
     restore(relay.backUp());

@@ -27,7 +27,14 @@ class SendingAfterRestoreTest extends DisasterWard {
   private static final Duration SOON = Duration.ofSeconds(90);
 
   @Test
-  void theAuthorOfASendThatWasOnItsWayIsToldToLookBeforeRepeatingIt() {
+  @KnownIssue(failsAt = "the fate of the send")
+  void aSendThatWasOnItsWayIsSavedOrRefused() {
+    assertThat(fateOf(doctor, sentIntoARestore()))
+        .as("the fate of the send")
+        .isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+  }
+
+  private SendId sentIntoARestore() {
     List<Long> backup = relay.backUp();
     List<Runnable> cuts =
         relay.nodes().stream().map(node -> doctor.machine().cutWayTo(node.machine())).toList();
@@ -37,6 +44,12 @@ class SendingAfterRestoreTest extends DisasterWard {
     resume();
     send(sister, "we go on");
     world.runFor(Duration.ofMinutes(10));
+    return id;
+  }
+
+  @Test
+  void theAuthorOfASendThatWasOnItsWayIsToldToLookBeforeRepeatingIt() {
+    SendId id = sentIntoARestore();
 
     assertThat(fateOf(doctor, id)).isEqualTo(Outcome.UNKNOWN);
     List<Notice> notices = now(doctor, DeviceCore::notices);

@@ -27,7 +27,6 @@ import org.chainmail.device.heads.Kept;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Machine;
@@ -299,7 +298,6 @@ class TwoOwnersTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "an answer without the removal")
   void theWaitOutlastsTheLossOfAllThoseDisksAtOnce() {
     var _ = delistTheOnlyHolderOfARemoval();
     site.ownersOf(ward).forEach(SimulatedWard::wipe);

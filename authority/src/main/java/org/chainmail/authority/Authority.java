@@ -120,7 +120,7 @@ public final class Authority implements AutoCloseable {
   }
 
   /** It changes nothing until it takes office. What its folder lacks comes from the others. */
-  static Authority amongHosts(Path folder, Issuer issuer) throws IOException {
+  static Authority amongHosts(Path folder, Issuer issuer, InstantSource clock) throws IOException {
     if (!Files.exists(folder.resolve(DirectoryLog.FILE_NAME))) {
       PrivateFiles.createFolder(folder);
       DirectoryLog.create(folder, issuer.anchor());
@@ -130,7 +130,7 @@ public final class Authority implements AutoCloseable {
         new Authority(
             folder,
             issuer,
-            InstantSource.system(),
+            clock,
             joined ? DirectoryLog.OnDamage.TRUNCATE : DirectoryLog.OnDamage.REFUSE);
     // The servers of 0.4.0 would not look for the host that leads.
     if (!joined

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
@@ -53,7 +54,12 @@ public final class AuthorityMain {
     if (hosts.isPresent()) {
       server =
           AuthorityServer.startAmong(
-              hosts.get(), data, Issuer.load(key, cover), config, failures::add);
+              hosts.get(),
+              data,
+              Issuer.load(key, cover),
+              InstantSource.system(),
+              config,
+              failures::add);
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "handover"));
     } else {
       // Every change is synced as it is made, so stopping needs no tidying up.

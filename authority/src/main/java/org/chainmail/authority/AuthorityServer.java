@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -110,11 +111,13 @@ public final class AuthorityServer implements AutoCloseable {
       HostList hosts,
       Path folder,
       Issuer issuer,
+      InstantSource clock,
       AuthorityConfig config,
       Consumer<Throwable> onFatal)
       throws IOException {
     return new AuthorityServer(
-        config, _ -> new GroupHost(folder, issuer, config, hosts, PATIENCE_WITH_SERVERS, onFatal));
+        config,
+        _ -> new GroupHost(folder, issuer, clock, config, hosts, PATIENCE_WITH_SERVERS, onFatal));
   }
 
   /** The first address that invitations name. */
@@ -234,8 +237,9 @@ public final class AuthorityServer implements AutoCloseable {
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
       AuthorityRequest request = AuthorityRequest.parseFrom(frame.nioBuffer());
-      if (request.hasTime()) { // Also how a device learns that this host is still there.
-        reply(request, AuthorityReply.newBuilder().setTimeMs(service.authority().nowMillis()));
+      // With no number, it only asks whether this host is still there.
+      if (request.hasTime() && (request.getRequest() == 0 || service.leads())) {
+        reply(request, service.ownTime().toBuilder());
         return;
       }
       Certificate peer = caller.peer;

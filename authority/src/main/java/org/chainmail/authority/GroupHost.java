@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,7 @@ final class GroupHost implements Service, Fellows {
   GroupHost(
       Path folder,
       Issuer issuer,
+      InstantSource clock,
       AuthorityConfig config,
       HostList hosts,
       Duration patience,
@@ -63,7 +65,7 @@ final class GroupHost implements Service, Fellows {
     this.hosts = hosts;
     seat =
         new HostSeat(
-            folder, issuer, it -> new Office(it, config, config::advertise, patience, this));
+            folder, issuer, clock, it -> new Office(it, config, config::advertise, patience, this));
     // The relay's alerts would take this group's own meters for those of a shard.
     MeterRegistry none = new SimpleMeterRegistry();
     none.config().meterFilter(MeterFilter.deny());
@@ -90,6 +92,9 @@ final class GroupHost implements Service, Fellows {
   @Override
   public AuthorityReply answer(AuthorityRequest request, Caller caller)
       throws Disconnect, InterruptedException {
+    if (request.hasTime()) {
+      return leadersTime(request, caller);
+    }
     Office bound = caller.boundTo;
     if (bound != null) {
       return bound.answer(request, caller);
@@ -113,6 +118,17 @@ final class GroupHost implements Service, Fellows {
         return Replies.of(request, () -> alone.wake(request, peer));
       }
       throw e;
+    }
+  }
+
+  /** The leader dates the revocation list, so a device must judge that by the same clock. */
+  private AuthorityReply leadersTime(AuthorityRequest request, Caller caller)
+      throws InterruptedException {
+    try {
+      AuthorityReply leaders = askLeader(request, caller);
+      return leaders.hasTimeMs() ? leaders : ownTime();
+    } catch (Disconnect _) {
+      return ownTime();
     }
   }
 

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,17 +37,20 @@ final class HostSeat implements Seat, AutoCloseable {
   private final Map<RemoteMirror, Caller> mirrors = new ConcurrentHashMap<>();
   private final Path folder;
   private final Issuer issuer;
+  private final InstantSource clock;
   private final OfficeOpener offices;
   private final CompositeMeterRegistry officeMeters = new CompositeMeterRegistry();
   private volatile Authority authority;
   private volatile @Nullable Office office;
   private volatile boolean stopping;
 
-  HostSeat(Path folder, Issuer issuer, OfficeOpener offices) throws IOException {
+  HostSeat(Path folder, Issuer issuer, InstantSource clock, OfficeOpener offices)
+      throws IOException {
     this.folder = folder;
     this.issuer = issuer;
+    this.clock = clock;
     this.offices = offices;
-    authority = Authority.amongHosts(folder, issuer);
+    authority = Authority.amongHosts(folder, issuer, clock);
   }
 
   Authority authority() {
@@ -90,7 +94,7 @@ final class HostSeat implements Seat, AutoCloseable {
   public void reload() throws IOException {
     Authority old = authority;
     old.close();
-    authority = Authority.amongHosts(folder, issuer);
+    authority = Authority.amongHosts(folder, issuer, clock);
     authority.ledger().countersigner.inherit(old.ledger().countersigner);
   }
 

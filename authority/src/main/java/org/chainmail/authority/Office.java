@@ -69,6 +69,9 @@ final class Office implements Service {
   @Override
   public AuthorityReply answer(AuthorityRequest request, Caller caller)
       throws Disconnect, InterruptedException {
+    if (request.hasTime()) {
+      return ownTime();
+    }
     if (binds(request)) {
       caller.boundTo = this;
     }

@@ -22,6 +22,10 @@ interface Service extends AutoCloseable {
   AuthorityReply answer(AuthorityRequest request, Caller caller)
       throws Disconnect, InterruptedException;
 
+  default AuthorityReply ownTime() {
+    return AuthorityReply.newBuilder().setTimeMs(authority().nowMillis()).build();
+  }
+
   Optional<String> whyNotReady();
 
   default boolean leads() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.authority.group.Peers;
@@ -67,7 +68,7 @@ class LedgerTest {
 
   @BeforeEach
   void lead(@TempDir Path folder) throws IOException {
-    authority = Authority.amongHosts(folder, Issuer.generate());
+    authority = Authority.amongHosts(folder, Issuer.generate(), InstantSource.system());
     authority.takeOffice(new Hasty());
   }
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,7 @@ final class ThreeHosts implements AutoCloseable {
     final HostAndPort nearby = HostAndPort.fromParts("127.0.0.1", Ports.free());
 
     volatile boolean cutOff;
+    volatile Duration clockAhead = Duration.ZERO;
     private final int linkPort = Ports.free();
     private MeterRegistry meters;
     private AuthorityServer server;
@@ -71,6 +73,7 @@ final class ThreeHosts implements AutoCloseable {
               HostList.of(settings).orElseThrow(),
               folder,
               issuer,
+              () -> Instant.now().plus(clockAhead),
               AuthorityConfig.of(settings),
               failures::add);
       meters = new SimpleMeterRegistry();

@@ -12,6 +12,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -75,6 +76,22 @@ class ThreeHostsTest {
   void stop() throws Exception {
     three.close();
     hospital.close();
+  }
+
+  @Test
+  void everyHostGivesTheTimeOfTheOneThatDatesTheList() {
+    Duration ahead = Duration.ofHours(3);
+
+    until(
+        () -> {
+          Host leader = three.leader();
+          three.hosts.forEach(it -> it.clockAhead = it.equals(leader) ? ahead : Duration.ZERO);
+          long before = System.currentTimeMillis();
+          Host follower = three.allBut(leader).getFirst();
+          return answered(() -> follower.ask(bob, AuthorityRequest.newBuilder().setTime(true)))
+                  .getTimeMs()
+              >= before + ahead.toMillis();
+        });
   }
 
   @Test

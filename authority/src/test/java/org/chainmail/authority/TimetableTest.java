@@ -44,6 +44,18 @@ class TimetableTest {
   }
 
   @Test
+  void aFileThatOnlyChangesThePastLeavesWhoeverCoversAGap() throws Exception {
+    load(shift(-3, -1, "cy"), shift(2, 3, "bob"));
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    load(shift(-3, -2, "ann"), shift(-2, -1, "bob"), shift(2, 3, "bob"));
+
+    assertThat(dueAt(System.currentTimeMillis())).isEmpty();
+    assertThat(duty().holder()).contains(new UserId("cy"));
+  }
+
+  @Test
   void tooManyShiftsForOneRequestAreRefusedWithTheRemedy() {
     ListRole role =
         ListRole.newBuilder()
@@ -65,11 +77,7 @@ class TimetableTest {
     load(shift(-1, 1, "ann"));
     load(shift(2, 3, "bob"));
     assertThat(duty().holder()).contains(new UserId("cy"));
-    var key = hospital.authority.issuer().signingKey();
-    var timekeeper =
-        new Timekeeper(
-            hospital.authority.ledger().timetables, hospital.authority.directory(), key, key);
-    assertThat(timekeeper.due(start + 3 * HOUR_MILLIS / 2)).isEmpty();
+    assertThat(dueAt(start + 3 * HOUR_MILLIS / 2)).isEmpty();
 
     hospital.clockAhead = Duration.ofMinutes(121);
     awaitHolder("bob");
@@ -185,6 +193,13 @@ class TimetableTest {
       }
     }
     hospital.operator().listRoles(List.of(order.build()));
+  }
+
+  private List<Handover.Request> dueAt(long millis) {
+    var key = hospital.authority.issuer().signingKey();
+    return new Timekeeper(
+            hospital.authority.ledger().timetables, hospital.authority.directory(), key, key)
+        .due(millis);
   }
 
   private Duty duty() {

@@ -81,7 +81,17 @@ abstract class OperatorAction extends Action {
           case Target.Listed(var config) -> Identity.load(config.identity());
         };
     try (ClusterAdmin admin = new ClusterAdmin(operator)) {
-      return run(new Session(target, admin));
+      try {
+        return run(new Session(target, admin));
+      } catch (ClusterException e) {
+        if (admin.wasLastOrderAccepted()) {
+          throw new CommandFailure(
+              Exit.PENDING,
+              "The order was accepted, and the cluster carries on with it by itself. "
+                  + e.getMessage());
+        }
+        throw e;
+      }
     }
   }
 

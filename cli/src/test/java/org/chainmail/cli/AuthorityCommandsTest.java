@@ -58,7 +58,9 @@ class AuthorityCommandsTest extends OperatorTest {
       assertThat(Names.sameRole(names.getFirst(), names.getLast())).isFalse();
     }
     assertThat(operate(Exit.DONE, "role")).doesNotContain("bob");
-    assertThat(Names.sameRole("Trực Mắt", "truc mat")).isTrue();
+    assertThat(List.of("truc mat", "truc măt")).allMatch(it -> Names.sameRole("Trực Mắt", it));
+    assertThat(Names.sameRole("İç Hastalıkları", "iç hastalıkları")).isTrue();
+    assertThat(Names.sameLetters("Gefäßchirurgie", "GEFÄSSCHIRURGIE")).isTrue();
   }
 
   @Test

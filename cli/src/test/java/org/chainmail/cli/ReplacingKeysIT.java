@@ -43,6 +43,8 @@ class ReplacingKeysIT {
       String chat = last.create("alice", "Ward 7", "bob");
       last.as("bob", "send", chat, "one").succeeds();
       last.as("alice", "export", chat, path("early")).succeeds();
+      assertThat(ward.onCluster("cluster", "level", "2").exitsWith(Exit.ERROR).err())
+          .contains("If it runs 0.4.0, upgrade it first");
       last.onCluster("down").succeeds();
       ward.onCluster("up", "--detach", "--no-demo").succeeds();
       ward.onCluster("authority", "root", path("root")).succeeds();
@@ -57,6 +59,10 @@ class ReplacingKeysIT {
           .pollInSameThread()
           .until(() -> ward.onCluster("cluster", "level", "2", "--shut-out=2").exitStatus() == 0);
       assertThat(sendInTheNewForm(ward, notes)).isInstanceOf(Outcome.Saved.class);
+      for (String device : List.of("alice", "bob")) {
+        assertThat(Ward.texts(ward.read(device, notes)))
+            .containsExactly("[urgent] in the new form");
+      }
       Path directory = ward.dir().resolve("authority/data/directory");
       Path backup = Files.copy(directory, folder.resolve("backup"));
       Path firstAnchor =

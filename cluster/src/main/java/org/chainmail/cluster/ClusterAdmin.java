@@ -47,6 +47,7 @@ public final class ClusterAdmin implements AutoCloseable {
   private final EventLoopGroup loop = Transport.newGroup("operator", 1);
   private final Identity operator;
   private final WebSocketClient client;
+  private volatile boolean wasLastOrderAccepted;
 
   public ClusterAdmin(Identity operator) {
     this.operator = operator;
@@ -62,10 +63,17 @@ public final class ClusterAdmin implements AutoCloseable {
   public ClusterStatus send(List<HostAndPort> nodes, ClusterCommand command, Duration limit) {
     StringBuilder reasons = new StringBuilder();
     boolean mayTakeEffect = false;
+    if (!command.hasStatus()) {
+      wasLastOrderAccepted = false;
+    }
     for (HostAndPort node : nodes) {
       Answer answer = new Answer();
       try {
-        return ask(node, command, limit, answer).join();
+        ClusterStatus status = ask(node, command, limit, answer).join();
+        if (!command.hasStatus()) {
+          wasLastOrderAccepted = true;
+        }
+        return status;
       } catch (CompletionException e) {
         mayTakeEffect |= answer.isOpen && !command.hasStatus();
         Throwable cause = Throwables.getRootCause(e);
@@ -76,12 +84,20 @@ public final class ClusterAdmin implements AutoCloseable {
     }
     if (mayTakeEffect) {
       throw ClusterException.unconfirmed(
-          "Not confirmed. The command may still take effect, and is safe to repeat:" + reasons);
+          "Not confirmed. The command may still take effect, so see 'chainmail cluster status':"
+              + reasons);
     }
     throw new ClusterException(
         nodes.isEmpty()
             ? "No relay node is running. Start the cluster with 'chainmail up'."
-            : "No relay node carried out the command:" + reasons);
+            : "No relay node %s:%s"
+                .formatted(
+                    command.hasStatus() ? "gave its status" : "carried out the command", reasons));
+  }
+
+  /** If so, a failure since then does not undo it. */
+  public boolean wasLastOrderAccepted() {
+    return wasLastOrderAccepted;
   }
 
   /**

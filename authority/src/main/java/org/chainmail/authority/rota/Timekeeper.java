@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
@@ -90,9 +91,7 @@ public final class Timekeeper {
     Stream<String> byShifts =
         until(order.getShifts(0).getFromMs(), old, nowMillis).stream()
             .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()));
-    boolean isSameNow =
-        spellAt(old, nowMillis)
-            .equals(spellAt(changedBy(role, order, nowMillis).orElse(old), nowMillis));
+    boolean isSameNow = agreeAt(nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
     Stream<String> present =
         Stream.of(duty.holder(), duty.backup())
             .flatMap(Optional::stream)
@@ -121,8 +120,7 @@ public final class Timekeeper {
     }
     next.addAllShifts(order.getShiftsList());
     // Loading a file again must not undo a swap within a shift that it leaves as it was.
-    boolean isSameNow =
-        old != null && spellAt(old, nowMillis).equals(spellAt(next.build(), nowMillis));
+    boolean isSameNow = old != null && agreeAt(nowMillis, old, next.build());
     next.setSinceMs(old != null && isSameNow ? old.getSinceMs() : nowMillis);
     return Optional.of(next.build()).filter(it -> old == null || !it.equals(old));
   }
@@ -212,6 +210,12 @@ public final class Timekeeper {
         .find(login)
         .filter(it -> !it.devices().isEmpty() && duty.lists(it.user()))
         .isPresent();
+  }
+
+  /** Whether both have the same shift then, or neither has one. */
+  private static boolean agreeAt(long millis, Timetable one, Timetable other) {
+    Predicate<Spell> isShift = it -> !it.holder.isEmpty();
+    return spellAt(one, millis).filter(isShift).equals(spellAt(other, millis).filter(isShift));
   }
 
   /** Empty before the first shift. */

@@ -36,7 +36,12 @@ final class ReportReader {
     request = order.request().fields();
     results = order.results().stream().map(ResultReader::new).toList();
     String status = request.get(25);
-    cancelled = status.equals("X");
+    cancelled =
+        status.equals("X")
+            || order
+                .control()
+                .filter(it -> List.of("OC", "CR").contains(it.get(1)) || it.get(5).equals("CA"))
+                .isPresent();
     corrected =
         List.of("X", "C", "M").contains(status)
             || results.stream().anyMatch(ResultReader::corrects);

@@ -19,7 +19,9 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
   enum Effect {
     GIVES_A_VALUE,
     VOIDS,
-    /** It makes an earlier value final, or stands for a report that has no results. */
+    /**
+     * It makes an earlier value final or adds to it, or stands for a report that has no results.
+     */
     LEAVES_ALL,
     CANCELS_THE_ORDER
   }

@@ -24,13 +24,15 @@ final class ResultReader {
       Pattern.compile("(?i)HH|LL|AA|<|>|C|C[HL]|P[HL]|CRIT.*|PANIC.*");
 
   private static final Pattern BETWEEN_FLAGS = Pattern.compile("[,;&]\\s*|(?<=^\\w{1,2}) ");
-  private static final Pattern STATUS = Pattern.compile("(?m) (corrected|preliminary)$");
+  private static final Pattern AFTER_THE_READING =
+      Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
   private static final Set<String> PROSE = Set.of("TX", "FT");
   private static final Map<String, String> VOID =
       Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
   private static final String CONFIRMED = "now final, with the value sent before";
+  private static final String APPENDED = "B";
   private static final String NO_VALUE = "no value";
 
   private final OrderSegments.Noted noted;
@@ -43,8 +45,9 @@ final class ResultReader {
     status = result.get(11);
   }
 
-  static String withoutStatus(String words) {
-    return STATUS.matcher(words).replaceAll("");
+  /** A result's words without its time, status and notes. */
+  static String readingIn(String words) {
+    return AFTER_THE_READING.matcher(words).replaceFirst("");
   }
 
   boolean corrects() {
@@ -70,7 +73,7 @@ final class ResultReader {
     Stage stage =
         status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
     Effect effect =
-        onlyConfirms()
+        onlyConfirms() || status.equals(APPENDED)
             ? Effect.LEAVES_ALL
             : VOID.containsKey(status) ? Effect.VOIDS : Effect.GIVES_A_VALUE;
     Names code = Coded.of(result.first(3)).names();

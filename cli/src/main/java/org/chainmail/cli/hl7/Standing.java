@@ -85,7 +85,7 @@ final class Standing {
   /** Some words may be missing. They only tell a repeated value from another. */
   Standing(Collection<Report> all, Map<Piece, String> words) {
     reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
-    words.forEach((piece, text) -> values.put(piece, ResultReader.withoutStatus(text)));
+    words.forEach((piece, text) -> values.put(piece, ResultReader.readingIn(text)));
     values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
     List<Entry> entries = entries();
     entries.stream().filter(it -> it.result.critical()).forEach(it -> critical.add(it.piece));
@@ -228,7 +228,7 @@ final class Standing {
       return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
     }
     if (!isCertain) {
-      return Bearing.MAY_BE_MEANT;
+      return repeats(later, earlier) ? Bearing.NONE : Bearing.MAY_BE_MEANT;
     }
     return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
   }
@@ -252,6 +252,11 @@ final class Standing {
                 || later.name().with(earlier.name()) == DIFFERENT)
         ? Agreement.UNKNOWN
         : group;
+  }
+
+  private boolean repeats(Entry later, Entry earlier) {
+    return values.containsKey(later.piece)
+        && values.get(later.piece).equals(values.get(earlier.piece));
   }
 
   private boolean differs(Entry later, Entry earlier) {

@@ -147,8 +147,7 @@ final class WardView {
 
   private Optional<Step> stepFor(Slot slot) {
     Draft draft = Draft.showing(slot.after, standing, words);
-    if (slot.before.equals(slot.after)
-        && doubtsIn(slot.shown.map(Shown::text).orElse("")) >= doubtsIn(draft.text())) {
+    if (slot.before.equals(slot.after) && slot.shown.stream().allMatch(this::marksEveryDoubt)) {
       return Optional.empty();
     }
     if (slot.after.isEmpty()) {
@@ -159,8 +158,14 @@ final class WardView {
     return Optional.of(new Step(slot.shown, draft, urgent));
   }
 
-  private static long doubtsIn(String text) {
-    return text.lines().filter(Draft.IN_DOUBT::equals).count();
+  /** And no other. */
+  private boolean marksEveryDoubt(Shown message) {
+    return message.version().layout().entrySet().stream()
+        .filter(it -> it.getKey().isResult() && it.getValue().end() > it.getValue().start())
+        .allMatch(
+            it ->
+                standing.isInDoubt(it.getKey())
+                    == message.text().startsWith("\n" + Draft.IN_DOUBT, it.getValue().end()));
   }
 
   private static Set<Hash> reportsOf(Set<Piece> pieces) {

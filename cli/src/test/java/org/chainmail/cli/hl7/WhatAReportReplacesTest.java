@@ -59,6 +59,43 @@ class WhatAReportReplacesTest extends Laboratory {
   }
 
   @Test
+  void aLoneCorrectionAmongResultsWithOneCodeHidesNone() throws Exception {
+    post(report(1, "", "G||5.0", "G||25.0|||HH"), report(2, "", "G||5.5||||||C"));
+
+    assertThat(standing())
+        .containsSubsequence("G: 5.5", DOUBT, "G: 5.0" + DOUBT, "G: 25.0 HH CRITICAL" + DOUBT);
+  }
+
+  @Test
+  void anAddendumReplacesNothingAndAnUnchangedValueRaisesNoDoubt() throws Exception {
+    post(
+        report(1, "F", "H||Carcinoma", "K||6.9", "NA||131||||||P|||202701080901"),
+        report(2, "F", "NA||131||||||F|||202701080902", "K||6.9") + "NTE|1||Called",
+        report(3, "C", "H||Stains are negative||||||B"));
+
+    assertThat(standing()).contains("Carcinoma", "Stains", "Called").doesNotContain(DOUBT);
+  }
+
+  @Test
+  void aDoubtEndsWhenTheReportThatWasMeantArrives() throws Exception {
+    post(
+        report(1, "F", "G||5.0||||||F|||202701080700"),
+        report(3, "C", "G||8.3||||||C|||202701080800"));
+    assertThat(standing()).contains(DOUBT);
+
+    post(report(2, "F", "G||9.3||||||F|||202701080800"));
+
+    assertThat(standing()).contains("5.0", "8.3").doesNotContain("9.3", DOUBT);
+  }
+
+  @Test
+  void aCancellationInOrcCounts() throws Exception {
+    post(report(1, "F", "K||6.9"), report(2, "").replace("OBR", "ORC|OC\rOBR"));
+
+    assertThat(standing()).containsSubsequence("CANCELLED", "6.9" + DOUBT);
+  }
+
+  @Test
   void aCorrectionThatFitsAWholeSeriesStrikesNoneOfIt() throws Exception {
     post(
         report(1, "F", "G||5.0||||||F|||202701080700", "G||1.9||||||F|||202701080800"),

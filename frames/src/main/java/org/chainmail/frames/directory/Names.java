@@ -45,15 +45,23 @@ public final class Names {
     return roleKey(name.replaceAll("(?<!\\d\\s?)\\p{P}|\\p{P}(?!\\s?\\d)", ""));
   }
 
-  /** Whether what was typed names a role. It may leave all accents out, but not have others. */
+  /** Whether what was typed names a role. It may leave accents out, but not have others. */
   public static boolean sameRole(String name, String typed) {
     return roleKey(name).equals(roleKey(typed))
-        && (sameLetters(name, typed) || sameLetters(Folding.fold(name), typed));
+        && (onlyOmits(letters(typed), letters(name)) || sameLetters(Folding.fold(name), typed));
   }
 
   /** With the same accents and vowel signs, in any case or width. */
   public static boolean sameLetters(String name, String other) {
     return letters(name).equals(letters(other));
+  }
+
+  private static boolean onlyOmits(String part, String whole) {
+    int found = 0;
+    for (int i = 0; i < whole.length() && found < part.length(); i++) {
+      found += whole.charAt(i) == part.charAt(found) ? 1 : 0;
+    }
+    return found == part.length();
   }
 
   private static String letters(String name) {
@@ -66,7 +74,8 @@ public final class Names {
         letters.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c)));
       }
     }
-    return letters.toString();
+    // The capitals of these are SS and the Turkish İ.
+    return letters.toString().replace("ß", "ss").replace("i\u0307", "i");
   }
 
   /** As {@link #same}, but accents may only be left out: other accents make another name. */

@@ -60,7 +60,7 @@ No user or operator sets these, so the manual leaves them out.
 | Each step of the handshake: TLS, upgrade, admission | 10 s | Closed |
 | Sockets that have proved nothing | 16,384 on a port for devices, 256 on one for nodes, and never a process's last 1,000 descriptors | The one that has waited longest is closed |
 | Tiny packets, TLS records, WebSocket fragments and pings | About 1,000 in 10 s, beyond those that a message's size explains | Closed |
-| An unfinished message | 30 s, and 1 s more for each 16 KiB that has come | Closed |
+| An unfinished message | 30 s, and 1 s more for each 4 KiB that has come | Closed |
 | All unfinished messages of a server | 128 MiB | The oldest one's connection is closed |
 | The metrics port | 64 connections, each for one request and 10 s | The oldest is closed |
 | Requests that wait at a gateway for a shard that is behind | 512 or 4 MiB of each kind (appends, syncs, others) from one connection; 64 MiB for a gateway thread | Turned away as busy |

@@ -107,6 +107,8 @@ export function alertAbout(summary, before) {
   if (summary.refused > (before?.refused ?? 0)) alertAboutUnsent(summary.id);
   if (summary.went > (before?.went ?? 0))
     notify(summary, "Your message was sent after all", "went");
+  if (summary.unknown > (before?.unknown ?? 0))
+    notify(summary, "Your message may not have been sent", "unknown");
   if (urgent) {
     notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
   } else if (summary.mentions > (before?.mentions ?? 0) && !state.offDuty) {

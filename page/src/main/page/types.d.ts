@@ -128,6 +128,8 @@ interface Summary {
   urgentUnsent: number;
   /** How many landed although they were cancelled or had expired. */
   went: number;
+  /** How many may or may not have been saved, and are no longer tried. */
+  unknown: number;
   /** Tampering that the user has not yet said that they reported. */
   alarm: boolean;
   hindrance?: "frozen" | "withheld" | "closed" | "locked";

@@ -27,11 +27,12 @@ export function banners() {
     .sort((a, b) => Number(hasUrgentUnsent(b)) - Number(hasUrgentUnsent(a)));
   const alarmed = elsewhere.filter((summary) => summary.alarm);
   const escaped = elsewhere.filter((summary) => summary.went > 0);
+  const doubted = elsewhere.filter((summary) => summary.unknown > 0);
   const lacking = elsewhere.filter(({ hindrance }) => hindrance === "withheld");
   return html`<div class="banners">
     ${first(alarmed, alarm)} ${urgent(calling)} ${first(ignored, silence)} ${first(stuck, unsent)}
-    ${first(escaped, went)} ${first(lacking, withheld)} ${outage()} ${wrongClock()}
-    ${state.notices.map(notice)} ${host.banner?.()}
+    ${first(doubted, unknown)} ${first(escaped, went)} ${first(lacking, withheld)} ${outage()}
+    ${wrongClock()} ${state.notices.map(notice)} ${host.banner?.()}
   </div>`;
 }
 
@@ -101,6 +102,15 @@ function unsent(summary, more) {
     <bdi>${summary.title}</bdi>${more}`;
   return banner(urgent ? "urgent" : "caution", "info", words, () => go(summary.id));
 }
+
+/** @param {Summary} summary @param {string} more */
+const unknown = ({ id, title }, more) =>
+  banner(
+    "urgent",
+    "info",
+    html`<b>Your message may not have been sent</b> in <bdi>${title}</bdi>${more}`,
+    () => go(id),
+  );
 
 /** @param {Summary} summary @param {string} more */
 const went = ({ id, title }, more) =>

@@ -150,7 +150,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
 
 /** @param {Summary} summary @param {number} unsent @param {string | undefined} draft */
 function preview(
-  { alarm, hindrance, pending, went, toAcknowledge: [urgent], last, direct, left, patient },
+  { alarm, hindrance, pending, went, unknown, toAcknowledge: [urgent], last, direct, left, patient },
   unsent,
   draft,
 ) {
@@ -166,6 +166,7 @@ function preview(
   if (urgent)
     return firstLine(html`${icon("urgent")} <bdi>${directed(under(patient, urgent).text)}</bdi>`, "urgent");
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
+  if (unknown > 0) return html`<span class="preview urgent">${icon("info")} May not be sent</span>`;
   if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
   if (draft)

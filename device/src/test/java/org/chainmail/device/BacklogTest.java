@@ -46,6 +46,24 @@ class BacklogTest {
   }
 
   @Test
+  void aNewKeyThatDoesNotGetThroughHoldsUpNoMessage() {
+    ConversationId id = ward.found(feed, nurse);
+    ward.skip(Duration.ofDays(8));
+    ward.pass(Duration.ofMinutes(1));
+    ward.pushHead(ward.authorityMillis());
+    ward.relay.received.clear();
+    ward.relay.loses = frame -> frame.getAppend().getWrapsCount() > 0;
+
+    feed.send(id, "first");
+    ward.pass(Duration.ofSeconds(2));
+    feed.send(id, "second");
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(ward.relay.received).anyMatch(ward.relay.loses);
+    assertThat(nurse.texts).containsExactly("first", "second");
+  }
+
+  @Test
   void aWardWhoseDevicesDoNotFitInOneAnswerGoesOnWhenAMemberLeaves() {
     List<UserId> members = new ArrayList<>(List.of(nurse.user()));
     for (int i = 0; i < 300; i++) {

@@ -3,7 +3,9 @@ package org.chainmail.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Outcome;
@@ -16,7 +18,9 @@ import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +76,35 @@ class SetbacksTest {
     assertThat(nurse.outcomes.get(insulin).equals(new Outcome.Refused(Refusal.RENAMED)))
         .isEqualTo(renamed);
     assertThat(doctor.texts).isEqualTo(renamed ? List.of("later") : List.of("insulin", "later"));
+  }
+
+  @Test
+  void aSendIsNotRefusedOnAnAnswerFromBeforeItWasWritten() {
+    removeNurse();
+    ward.settle();
+    List<RelayFrame> delayed = new ArrayList<>();
+    nurse.onTheWay =
+        frame -> {
+          delayed.add(frame);
+          return Optional.empty();
+        };
+    nurse.send(id, "too early");
+    ward.settle();
+    List<Control.Seat> seat = List.of(new Control.Seat(nurse.user(), false));
+    doctor.step(
+        () ->
+            doctor
+                .core
+                .conversation(id)
+                .changeMembers(List.of(), seat, doctor.core.newSendId(), SendWatcher.NONE));
+    ward.settle();
+
+    nurse.send(id, "back again");
+    nurse.onTheWay = Optional::of;
+    nurse.inbox.addAll(delayed);
+    ward.pass(Duration.ofSeconds(30));
+
+    assertThat(doctor.texts).contains("back again");
   }
 
   @Test

@@ -128,6 +128,7 @@ final class Presenter {
         refused.size(),
         refused.stream().filter(Shown.Outgoing::urgent).count(),
         went,
+        unknown,
         summary.status().state().accuses() && !isReportedFork(summary),
         Standings.hindrance(summary.status()),
         succession(conversation, summary),

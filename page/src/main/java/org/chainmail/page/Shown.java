@@ -60,6 +60,7 @@ final class Shown {
       long refused,
       long urgentUnsent,
       long went,
+      long unknown,
       boolean alarm,
       @Nullable String hindrance,
       @Nullable Succession continues,

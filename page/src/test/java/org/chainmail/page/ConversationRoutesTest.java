@@ -8,6 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.PageWard.User;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
@@ -36,6 +42,17 @@ class ConversationRoutesTest extends WritingTest {
 
     assertThat(updatesOf(phone)).contains(kept.toString()).doesNotContain(ward.toString());
     assertThat(updatesOf(nurse)).contains(ward.toString());
+  }
+
+  @Test
+  void aMessageOfUnknownFateIsCountedInItsLine() {
+    MemoryStore store = new MemoryStore();
+    User pc = hospital.enrol("nurse", store);
+    Outgoing.Post post =
+        new Outgoing.Post(Payload.ofText("stop dose"), 0, Spans.NONE, false, List.of());
+    store.put(new Outgoing(new SendId(1, 1), ward, post, 1, 2, true, null, Outcome.UNKNOWN));
+
+    assertThat(updatesOf(pc)).contains("\"unknown\":1");
   }
 
   @Test

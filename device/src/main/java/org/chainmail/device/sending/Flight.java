@@ -124,6 +124,9 @@ final class Flight {
   }
 
   private boolean isTooLong() {
+    if (run.onlyRotates) {
+      return transmissions > 1 && state.steps().nowMillis() - sentAtMillis > SLOW_TRY_MILLIS;
+    }
     return transmissions > 0
         && run.sends.size() > 1
         && run.sends.getLast().intent() instanceof Outgoing.Post

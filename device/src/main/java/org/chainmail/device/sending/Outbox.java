@@ -202,6 +202,7 @@ public final class Outbox {
     outcomes.enqueue(id, intent, required, expiry, watcher);
     task.soon();
     lapses.expectIn(expiry);
+    outsider.onQueued(id);
   }
 
   /** Queues a change that the device makes by itself, and that nobody waits for. */
@@ -308,6 +309,9 @@ public final class Outbox {
     if (flight != null) {
       flight.transmitIfDue();
       if (flight.isGivenUp()) {
+        if (flight.run.onlyRotates) {
+          sealer().rekeyer.putOffRotating();
+        }
         flight = null;
         task.soon();
       }

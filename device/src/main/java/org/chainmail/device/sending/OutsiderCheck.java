@@ -1,7 +1,10 @@
 package org.chainmail.device.sending;
 
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.store.Standing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -22,6 +25,9 @@ final class OutsiderCheck {
   /** Of the question to the relay, or 0 before it is asked. */
   private long ticket;
 
+  /** The answer may be older than these, whose author may have been added in between. */
+  private final Set<SendId> queuedSinceAsked = new HashSet<>(0);
+
   OutsiderCheck(
       ConversationState state, Gap gap, Task task, SendOutcomes outcomes, Outbox.Events events) {
     this.state = state;
@@ -33,6 +39,13 @@ final class OutsiderCheck {
 
   void reset() {
     ticket = 0;
+    queuedSinceAsked.clear();
+  }
+
+  void onQueued(SendId send) {
+    if (ticket != 0) {
+      queuedSinceAsked.add(send);
+    }
   }
 
   /** What was signed before a removal can never land. */
@@ -42,7 +55,11 @@ final class OutsiderCheck {
     } else if (events.mayBeSeatedLater()) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
     } else if (gap.isAnswered(ticket) && gap.isLevel()) {
-      outcomes.refuseAll(whyOut(), _ -> true);
+      outcomes.refuseAll(whyOut(), send -> !queuedSinceAsked.contains(send.id()));
+      if (!queuedSinceAsked.isEmpty()) {
+        reset();
+        task.soon();
+      }
     } else if (gap.isAnswered(ticket) && gap.isCurrent() && state.isRestored()) {
       awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()), diversion);
     }

@@ -66,6 +66,7 @@ final class Rekeyer {
   private boolean lookingUp;
   private boolean lacksRevocations;
   private boolean rotating;
+  private boolean rotationIsPutOff;
   private boolean inspecting;
   private boolean hurried;
   private @Nullable GroupUpload upload;
@@ -188,7 +189,13 @@ final class Rekeyer {
 
   /** Called after a send has landed, so that no send waits for it. */
   void considerRotating() {
-    rotating = state.isMember() && isWorn(state.view());
+    rotating = !rotationIsPutOff && state.isMember() && isWorn(state.view());
+  }
+
+  /** Until the outbox is next empty. Its wraps do not get through, and messages wait behind it. */
+  void putOffRotating() {
+    rotationIsPutOff = true;
+    rotating = false;
   }
 
   /** For a device with nothing to send. True if the run now holds something. */
@@ -206,7 +213,8 @@ final class Rekeyer {
 
   private boolean rotate(Run run) {
     rotating &= isWorn(state.view()) && !lacksRevocations;
-    return rotating && isMyTurn() && openEpoch(run);
+    run.onlyRotates = rotating && isMyTurn() && openEpoch(run);
+    return run.onlyRotates;
   }
 
   private boolean mend(Run run) {

@@ -59,6 +59,9 @@ final class Run {
   /** Whether it lacks wraps that would not fit in its frame. */
   boolean isShortOfWraps;
 
+  /** Whether it only replaces a key that is old, and still serves. */
+  boolean onlyRotates;
+
   boolean strict;
 
   /** If not, an answer may be to an earlier run, and says nothing of the round trip. */

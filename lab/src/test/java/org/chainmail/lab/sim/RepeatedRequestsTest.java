@@ -14,11 +14,15 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Board;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Repeats;
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
@@ -142,6 +146,39 @@ class RepeatedRequestsTest extends RestorableWard {
     assertThat(now(doctor, DeviceCore::notices))
         .filteredOn(it -> it.text().contains("NOT SENT"))
         .hasSize(inTime ? 0 : 1);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the repeat has posted")
+  void aCopyDoesNotRepeatAMessageThatHasBeenErased() {
+    request(Request.SEND, ID, "give insulin");
+    settle();
+    change(sister, new Control.Erase(((Outcome.Saved) outcomes.getLast()).index() + 1));
+    restart(true);
+    settle();
+    request(Request.SEND, ID, "give insulin");
+    settle();
+
+    assertThat(held(doctor))
+        .map(RestorableWard::words)
+        .as("what the repeat has posted")
+        .doesNotContain("give insulin");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the wards of that name")
+  void norAFounding() {
+    NewConversation bed = NewConversation.of("Bed 4", List.of(nurse.user()));
+    for (int i = 0; i < 2; i++) {
+      Founding founding = Founding.of(bed, doctor.certificate(), new Random(i));
+      doctor.run(it -> it.found(founding, ID, SendWatcher.NONE));
+      settle();
+      restart(true);
+      settle();
+    }
+
+    List<Summary> named = now(nurse, it -> it.conversationsTitledLike("Bed 4"));
+    assertThat(named).as("the wards of that name").hasSize(1);
   }
 
   private void queueInACopy(String words) {

@@ -18,6 +18,7 @@ import org.chainmail.client.people.NoticeCount;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -99,6 +100,19 @@ class WholeAudienceTest extends RestorableWard {
 
     Optional<Outcome> outcome = now(doctor, it -> it.outcome(call));
     assertThat(outcome).contains(new Outcome.Refused(Refusal.ROLE_ENDED));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the reply")
+  void aDeviceThatCanGetNoKeyDoesNotReplyToANotice() {
+    switchOff(sister, doctor, nurse);
+    SimulatedDevice phone = enrol("nurse");
+    settle();
+
+    send(phone, "Which lifts?");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).as("the reply").noneMatch(Outcome.Saved.class::isInstance);
   }
 
   private void foundSecondChannel() {

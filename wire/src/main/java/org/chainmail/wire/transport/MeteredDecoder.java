@@ -23,7 +23,8 @@ final class MeteredDecoder extends WebSocket13FrameDecoder {
   /** An unfinished message has this long, and more for each byte of it that has come. */
   static final long PATIENCE_SECONDS = 30;
 
-  private static final long SLOWEST_BYTES_PER_SECOND = 16 << 10;
+  /** Below 50 kbit/s, since a run with its wraps cannot be cut into smaller frames. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 4 << 10;
 
   /** The work of one socket read or one WebSocket frame, in bytes. */
   private static final int PIECE_WEIGHT = 256;

@@ -15,6 +15,8 @@ import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a peer can make a server do short of sending a whole message. */
 class MeteredDecoderTest {
@@ -75,11 +77,12 @@ class MeteredDecoderTest {
     }
   }
 
-  @Test
-  void aSlowLinkThatKeepsMovingHasTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 20_000})
+  void aSlowLinkThatKeepsMovingHasTime(int bytesPerSecond) {
     ByteBuf message = frame(WHOLE, 4 << 20);
     while (message.isReadable()) {
-      peer.send(message.readRetainedSlice(Math.min(20_000, message.readableBytes())));
+      peer.send(message.readRetainedSlice(Math.min(bytesPerSecond, message.readableBytes())));
       peer.idle(1);
     }
     peer.idle(3600);

@@ -160,8 +160,9 @@ public final class Summoner {
     }
     onRoles.withdraw(asker, Set.copyOf(Protos.hashes(asked.getSettledList())));
     for (Hash send : Protos.hashes(asked.getSettledList())) {
-      if (of(asker, send).orElse(null) instanceof Open unsettled) {
-        end(unsettled);
+      Optional<Open> unsettled = of(asker, send);
+      if (unsettled.isPresent()) {
+        end(unsettled.get());
       }
     }
     for (Hash message : Protos.hashes(asked.getAnsweredList())) {

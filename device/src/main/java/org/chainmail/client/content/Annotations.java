@@ -298,8 +298,11 @@ public final class Annotations {
 
   private CallState callOn(Duty role, Message message) {
     Map<UserId, Access.Member> present = later.present(members);
-    boolean escalated = isEscalated(message);
     List<UserId> besides = role.alsoCalledBy(message.author(), present);
+    // A holder who calls her own role would otherwise call nobody, for the whole of its patience.
+    boolean escalated =
+        isEscalated(message)
+            || (besides.isEmpty() && role.firstCalled().equals(List.of(message.author())));
     List<UserId> called = new ArrayList<>(role.firstCalled());
     called.addAll(besides);
     called.addAll(escalated ? role.nextCalled() : List.of());
@@ -406,8 +409,9 @@ public final class Annotations {
 
   /** Whether it is a call on a role of this shift that stands, and that only the holder has had. */
   public synchronized boolean awaitsHolder(Message message) {
-    CallState call = callOf(message);
-    return call.role().isPresent() && !call.escalated() && message.index() > oldThrough;
+    return callOf(message).role().isPresent()
+        && !isEscalated(message)
+        && message.index() > oldThrough;
   }
 
   /** Those who wrote to a role are the admins there. What the others write calls them instead. */

@@ -283,7 +283,10 @@ class OrdersTest extends WardTest {
     assertThat(second.line("Triage")).containsText("chest pain");
     nadia.comeBack();
     assertThat(tablet.find(".banner.urgent")).hasCount(0);
-    assertThat(browse(oscar).find(".banner.urgent")).containsText("Please acknowledge");
+    Tab reader = browse(oscar).open("Triage");
+    assertThat(reader.saved("chest pain"))
+        .containsText("Its sender ended the call, without an acknowledgement from");
+    assertThat(reader.find(".banner.urgent")).hasCount(0);
   }
 
   /** One that looks old makes a device ask the time. Unprompted, that takes up to a minute. */

@@ -11,6 +11,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Absence;
 import org.chainmail.device.host.Done;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
@@ -108,6 +109,21 @@ class QuietPhonesTest extends DisasterWard {
       assertThat(paging.rung).hasSize(isMissed ? 1 : 0);
       wake(nurse);
     }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the push that waited")
+  void anOrdinaryPushThatWaitsOutlastsItsNode() {
+    suspend(nurse);
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
+    post(sister, Content.of("routine"));
+
+    relay.nodes().forEach(node -> node.machine().kill());
+    undoings.forEach(Runnable::run);
+    relay.nodes().forEach(SimulatedNode::start);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(paging.rung).as("the push that waited").isNotEmpty();
   }
 
   private void setOffDuty(SimulatedDevice device, boolean off, Optional<UserId> cover) {

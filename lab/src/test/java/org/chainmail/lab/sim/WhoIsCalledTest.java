@@ -24,6 +24,7 @@ import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
 import org.chainmail.protocol.Control;
@@ -258,6 +259,28 @@ class WhoIsCalledTest extends DisasterWard {
 
     List<Reached> shown = await(sister, (it, result) -> it.reaching().of(call, result));
     assertThat(shown).map(Reached::stage).containsExactly(Reached.Stage.DEVICE);
+  }
+
+  @Test
+  void aHolderWhoCallsHerOwnRoleCallsTheBackupAtOnce() {
+    ConversationId own = await(doctor, (it, result) -> it.roles().writeTo(ROLE, result));
+
+    post(doctor, own, Content.of("I need help").asUrgent(), PATIENT);
+
+    assertThat(paging.woken).containsOnly(nurse.user());
+    assertThat(from(messagesOn(nurse, own).getLast(), nurse).owedBy(nurse.user())).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while the sender is offline")
+  void aCallOutlastsTheLossOfTheAuthoritysNotesThoughItsSenderIsOffline() {
+    call(ward, Content.of("Bed 4").asUrgent());
+    suspend(sister);
+
+    paging.loseOpenCalls();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(calledSoon()).as("called while the sender is offline").contains(doctor.user());
   }
 
   /** As a screen has it that has been open for a while. */

@@ -264,6 +264,9 @@ final class DeviceRounds {
         routes.ownersOf(Protos.conversation(inquiry.getConversation())),
         loop,
         answer -> {
+          if (answer.getDossiersCount() == 0) {
+            stays.onUnserved(session.deviceId());
+          }
           if (turnOf(session.id()).session(session.id()) != null) {
             session.take(answer);
             hurry(session);

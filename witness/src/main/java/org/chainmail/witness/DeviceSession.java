@@ -97,6 +97,10 @@ final class DeviceSession implements FrameHandler {
     this.bookmarks = new DeviceBookmarks(rounds.routes().ownership());
   }
 
+  Hash deviceId() {
+    return device.id();
+  }
+
   int id() {
     return id;
   }

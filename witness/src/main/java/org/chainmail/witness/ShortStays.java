@@ -31,6 +31,11 @@ final class ShortStays {
     return ends;
   }
 
+  /** It has asked for what this witness cannot give, so its stay is as short as a first one. */
+  void onUnserved(Hash device) {
+    stays.computeIfPresent(device, (_, stay) -> stay.lengthNanos > FIRST.toNanos() ? null : stay);
+  }
+
   void forgetAll() {
     stays.clear();
   }

@@ -97,8 +97,9 @@ class TwoOwnersTest extends DisasterWard {
     assertThat(joined.standing().provisional()).isFalse();
   }
 
-  @Test
-  void aWitnessThatIsCutOffFromBothOwnersSendsItsDevicesToThem() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aWitnessThatIsCutOffFromBothOwnersSendsItsDevicesToThem(int minutesWithNoOther) {
     List<SimulatedWitness> owners = List.of(first, second);
     SimulatedWitness third =
         site.witnesses().stream().filter(it -> !owners.contains(it)).findAny().orElseThrow();
@@ -106,11 +107,12 @@ class TwoOwnersTest extends DisasterWard {
     List<Runnable> mends =
         owners.stream().map(owner -> sister.machine().cutWayTo(owner.machine())).toList();
     world.runFor(Duration.ofMinutes(1));
-    mends.forEach(Runnable::run);
 
     for (SimulatedWitness owner : owners) {
       var _ = third.machine().cutWayTo(owner.machine());
     }
+    world.runFor(Duration.ofMinutes(minutesWithNoOther));
+    mends.forEach(Runnable::run);
     world.runFor(Duration.ofSeconds(15));
 
     assertThat(outcomeOf(sister, removalOf(nurse))).isInstanceOf(Outcome.Saved.class);

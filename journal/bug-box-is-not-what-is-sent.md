@@ -14,13 +14,15 @@
 **Fix.** One function says whom a draft is about, and both the box and the send use it. A correction states its patient and mentions outright, even if there are none.
 It names the versions that its box was filled from, and is refused at *Send*, and whenever it is signed, if another has come since. *Edit* then moves it onto the version that stands.
 
+A program has no box, so the device writes the implied patient into its message. Its correction still replaces whichever version stands, unless one that it had not heard of changed the patient or withdrew the message.
+
 Saying "no patient" looked like a change of format. It is not: 0.5.0 reads an empty `patient` that is not critical as none.
 
 **Cost.** A correction waits until its device has caught up, and the loser of a race between an author's devices must be sent again.
 
 **Still open.** A correction may overtake the author's previous one while that uploads its file. It then shows the older file until the new one lands, or for good if that is cancelled.
 
-**Tests.** `AsWrittenTest` has two devices correct, retag, withdraw and resend at random. `AsShownTest` has the page.
+**Tests.** `AsWrittenTest` has two devices correct, retag, withdraw and resend at random. `AsShownTest` has the page, and `ImpliedPatientTest` programs.
 
 **Not a bug.** A caption once went missing in a script that pressed *Tag a patient* without moving the focus. Chromium then gives the box the focus but no caret, so the keys did nothing.
 With a mouse's or a finger's events the caption goes, as `PagerScreensTest.everyFileBearsThePatientAndTheFirstTheCaption` shows.

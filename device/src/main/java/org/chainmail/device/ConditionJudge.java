@@ -1,13 +1,17 @@
 package org.chainmail.device;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.content.ConversationReading;
@@ -16,6 +20,7 @@ import org.chainmail.device.keys.Titles;
 import org.chainmail.device.sending.ConditionCheck;
 import org.chainmail.device.sending.ConditionCheck.Verdict;
 import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 
 /** Says whether a send's conditions hold, by what the device has verified. */
@@ -50,8 +55,23 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
           Optional.of(
               parts.decrees.rota(role).isEmpty()
                   || parts.decrees.duty(role).filter(Duty::hasEnded).isEmpty());
-      case Condition.Stands base ->
-          state.view().shown() < state.view().head().index() ? Optional.empty() : stands(base);
+      case Condition.Stands(Place place, Hash version, List<SendId> alsoSeen) ->
+          ofStanding(
+              state,
+              place,
+              version,
+              it ->
+                  it.hash().equals(version)
+                      || it.letter().map(Letter::id).filter(alsoSeen::contains).isPresent());
+      case Condition.StillAbout(Place place, Hash version, Optional<Patient> patient) ->
+          ofStanding(
+              state,
+              place,
+              version,
+              it ->
+                  it.content()
+                      .filter(said -> said.isWithdrawn() || !said.patient().equals(patient))
+                      .isEmpty());
     };
   }
 
@@ -62,22 +82,22 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
         : Optional.of(test.test(title));
   }
 
-  private Optional<Boolean> stands(Condition.Stands base) {
-    ConversationHistory part = new ConversationHistory(base.place().part(), parts);
-    long index = base.place().index();
+  private Optional<Boolean> ofStanding(
+      ConversationState state, Place place, Hash hash, Predicate<Message> test) {
+    ConversationHistory part = new ConversationHistory(place.part(), parts);
+    long index = place.index();
     Summary summary = part.summary();
-    if (index > summary.shown() || part.tryBetween(index, index).isEmpty()) {
+    if (state.view().shown() < state.view().head().index()
+        || index > summary.shown()
+        || part.tryBetween(index, index).isEmpty()) {
       return Optional.empty();
     }
-    Message version =
-        part.messageAt(index).filter(it -> it.hash().equals(base.version())).orElse(null);
+    Annotations said = new ConversationReading(parts.user(), part).annotationsSince(index, summary);
     return Optional.of(
-        version != null
-            && new ConversationReading(parts.user(), part)
-                .annotationsSince(index, summary)
-                .successorOf(version)
-                .map(
-                    it -> it.letter().map(Letter::id).filter(base.alsoSeen()::contains).isPresent())
-                .orElse(true));
+        part.messageAt(index)
+            .filter(version -> version.hash().equals(hash))
+            .map(version -> said.successorOf(version).orElseGet(() -> said.completed(version)))
+            .filter(test)
+            .isPresent());
   }
 }

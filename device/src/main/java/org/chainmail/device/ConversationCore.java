@@ -140,10 +140,22 @@ public final class ConversationCore {
   }
 
   public SendId send(Payload given, SendOptions options, SendWatcher watcher) {
-    Payload payload =
-        Content.draftIn(given)
-            .map(draft -> written(draft, this::reading, List.of()).toPayload())
-            .orElse(given);
+    Correcting correcting = new Correcting(this, parts, this::reading);
+    Content draft = Content.draftIn(given).orElse(null);
+    if (draft != null) {
+      return requiring(correcting.conditionsOf(draft))
+          .post(correcting.written(draft, List.of()).toPayload(), options, watcher);
+    }
+    ImpliedPatient implied = new ImpliedPatient(history(), parts, options.id());
+    Payload payload = implied.naming(implied.ofReply(given), given);
+    return aboutItsTitle(payload, options)
+        .map(
+            about ->
+                requiring(about).post(implied.naming(about.patient(), payload), options, watcher))
+        .orElseGet(() -> post(payload, options, watcher));
+  }
+
+  private SendId post(Payload payload, SendOptions options, SendWatcher watcher) {
     boolean isRepeat = options.id().map(parts.store::outgoing).isPresent();
     if (Content.citationIn(payload).isPresent() && !isRepeat) {
       Content.in(payload).ifPresent(new Correcting(this, parts, this::reading)::requireKeptFile);
@@ -170,7 +182,7 @@ public final class ConversationCore {
     } else if (isMisused(send, post, watcher)) {
       return send;
     }
-    conversation.outbox().enqueue(send, post, conditionsFor(post), options.expiry(), watcher);
+    conversation.outbox().enqueue(send, post, required, options.expiry(), watcher);
     return send;
   }
 
@@ -178,22 +190,26 @@ public final class ConversationCore {
    * A message that names no patient is read as being about its conversation's, so it must not land
    * under another than its author knew of.
    */
-  private List<Condition> conditionsFor(Outgoing.Post post) {
+  private Optional<Condition.About> aboutItsTitle(Payload payload, SendOptions options) {
+    for (Condition given : required) {
+      if (given instanceof Condition.About about) {
+        return Optional.of(about);
+      }
+    }
     String title = titleAsMeant();
     Optional<Patient> patient = Patient.inTitle(title);
     boolean knowsOfNone =
         !title.isEmpty()
             && parts.readiness.hasCaughtUp()
-            && !post.skipped().contains(0)
+            && !options.skipped().contains(0)
             && newestState().view().access().role().isEmpty();
     boolean goesByTitle =
         (patient.isPresent() || knowsOfNone)
-            && required.stream().noneMatch(Condition.About.class::isInstance)
-            && Content.in(post.payload())
+            && Content.in(payload)
                 .filter(
                     it -> it.isRemark() || it.corrects().isPresent() || it.patient().isPresent())
                 .isEmpty();
-    return goesByTitle ? requiring(new Condition.About(patient)).required : required;
+    return goesByTitle ? Optional.of(new Condition.About(patient)) : Optional.empty();
   }
 
   /** With any change that waits in the outbox. Empty if the device cannot read it. */

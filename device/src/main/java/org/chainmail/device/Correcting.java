@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
 import org.chainmail.client.content.Place;
@@ -24,6 +26,31 @@ record Correcting(
     return readings
         .apply(holderOf(draft.corrects().orElseThrow()))
         .written(draft, Stream.concat(queued().stream(), alsoUnsent.stream()).toList());
+  }
+
+  /**
+   * A draft replaces whichever version stands, but must not take on another patient, or undo a
+   * withdrawal, that its device has yet to hear of.
+   */
+  List<Condition> conditionsOf(Content draft) {
+    Citation cited = draft.corrects().orElseThrow();
+    ConversationId holder = holderOf(cited);
+    Message version =
+        new ConversationHistory(holder, parts)
+            .tryBetween(cited.index(), cited.index())
+            .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
+            .orElse(null);
+    if (version == null || draft.isWithdrawn()) {
+      return List.of();
+    }
+    Latest latest = readings.apply(holder).latest(version, queued());
+    return Stream.concat(latest.standing().content().stream(), latest.unsent().stream())
+        .reduce((_, later) -> later)
+        .filter(last -> !last.isWithdrawn())
+        .<Condition>map(
+            last -> new Condition.StillAbout(Place.of(version), version.hash(), last.patient()))
+        .stream()
+        .toList();
   }
 
   /**

@@ -33,6 +33,14 @@ public sealed interface Condition {
   /** See {@link #standing}. */
   record Stands(Place place, Hash version, List<SendId> alsoSeen) implements Condition {}
 
+  /** Whichever version now stands for this one has this patient, and is no withdrawal. */
+  record StillAbout(Place place, Hash version, Optional<Patient> patient) implements Condition {}
+
+  /** Whether it depends on versions of a message, so that earlier sends must land first. */
+  default boolean isOfVersions() {
+    return this instanceof Stands || this instanceof StillAbout;
+  }
+
   /**
    * This version of a message still stands, or else one of those that were still unsent when the
    * author saw them.
@@ -48,7 +56,7 @@ public sealed interface Condition {
       case About _ -> Refusal.PATIENT_CHANGED;
       case ChatWith _ -> Refusal.NO_LONGER_PRIVATE;
       case OnCall _ -> Refusal.ROLE_ENDED;
-      case Stands _ -> Refusal.CORRECTED_SINCE;
+      case Stands _, StillAbout _ -> Refusal.CORRECTED_SINCE;
     };
   }
 
@@ -62,6 +70,10 @@ public sealed interface Condition {
         place.write(out.u8(4));
         yield out.hash(version).list(alsoSeen, SendId::write);
       }
+      case StillAbout(Place place, Hash version, Optional<Patient> patient) -> {
+        place.write(out.u8(5));
+        yield out.hash(version).optional(patient, Patient::write);
+      }
     };
   }
 
@@ -74,6 +86,7 @@ public sealed interface Condition {
       case 4 ->
           new Stands(
               Place.read(in), in.hash(), in.list(id -> SendId.startOf(id.raw(SendId.BYTES))));
+      case 5 -> new StillAbout(Place.read(in), in.hash(), in.optional(Patient::read));
       default -> throw in.malformed("has an unknown condition");
     };
   }

@@ -81,7 +81,7 @@ public final class ConditionCheck {
   /** Whether it can be judged only once those before it have landed. */
   private static boolean dependsOn(Outgoing earlier, Outgoing send) {
     if (earlier.intent() instanceof Outgoing.Post || SendOutcomes.isFounding(earlier)) {
-      return send.conditions().stream().anyMatch(Condition.Stands.class::isInstance);
+      return send.conditions().stream().anyMatch(Condition::isOfVersions);
     }
     return !send.conditions().isEmpty() || !(send.intent() instanceof Outgoing.Change);
   }

@@ -190,7 +190,13 @@ class SignInScreensTest extends BrowserTest {
     pc.press("Discard");
     assertThat(pc.find(".unsaved")).hasCount(0);
     assertThat(pc.line("Theatres")).containsText("arrived");
-    pc.page().waitForResponse(it -> it.url().contains("/logout?"), () -> pc.press("Sign out"));
+    // The debt is stored in the same task as the press, since the tab may be closed at once.
+    String owedAtOnce =
+        "button => (button.click(), JSON.parse(localStorage['provider-session']).owed)";
+    pc.page()
+        .waitForResponse(
+            it -> it.url().contains("/logout?"),
+            () -> assertThat(pc.button("Sign out").evaluate(owedAtOnce)).isEqualTo(true));
 
     assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
     assertThat(stored(pc)).matches("revision of stays,\\d+,shared,yes");
@@ -266,6 +272,20 @@ class SignInScreensTest extends BrowserTest {
     assertThat(pc.find("#kc-login")).isVisible();
 
     pc.page().navigate(hospital.page().toString());
+
+    assertThat(pc.find(".caution")).containsText("may still be open in this browser");
+  }
+
+  @Test
+  void theAccountOfSomeoneWhomChainmailRefusesIsWarnedOf() {
+    Tab pc = browse(hospital.page());
+    pc.press("This is a shared computer");
+    pc.page()
+        .addInitScript(
+            "sessionStorage['signing-in'] &&= JSON.stringify({ purpose: 'shared-pc', verifier: 'x' })");
+    pc.press("Sign in with my hospital account");
+
+    logIn(pc, "cleo");
 
     assertThat(pc.find(".caution")).containsText("may still be open in this browser");
   }

@@ -1,0 +1,59 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Item;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendId;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.sending.Repeats;
+import org.chainmail.protocol.Level;
+
+/**
+ * Writes into a message the patient whom its place implies, so that it stays theirs whatever later
+ * becomes of the title.
+ */
+record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<SendId> send) {
+  /** That of the message which it answers, as that now stands. */
+  Optional<Patient> ofReply(Payload payload) {
+    return Content.citationIn(payload).filter(cited -> cited.kind() == Citation.Kind.REPLY).stream()
+        .flatMap(
+            cited -> history.parts().stream().flatMap(part -> in(history.of(part), cited).stream()))
+        .findAny();
+  }
+
+  private Optional<Patient> in(MessageSource part, Citation cited) {
+    return part.tryBetween(cited.index(), cited.index())
+        .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
+        .filter(answered -> answered.content().filter(it -> !it.isRemark()).isPresent())
+        .flatMap(
+            answered ->
+                new ConversationReading(parts.user(), part)
+                    .latest(answered, List.of())
+                    .standing()
+                    .content())
+        .flatMap(Content::patient);
+  }
+
+  /** Unless it names its own, or cannot. A repeat gets the patient that the first one got. */
+  Payload naming(Optional<Patient> implied, Payload payload) {
+    if (implied.isEmpty() || parts.revocations.level().isBelow(Level.TWO)) {
+      return payload;
+    }
+    Optional<Patient> patient =
+        send.flatMap(new Repeats(parts.store)::sentUnder)
+            .flatMap(Content::in)
+            .map(Content::patient)
+            .orElse(implied);
+    return Content.in(payload)
+        .filter(it -> !it.isRemark() && it.corrects().isEmpty() && it.patient().isEmpty())
+        .filter(it -> it.toPayload().equals(payload))
+        .flatMap(it -> patient.map(it::about))
+        .map(Content::toPayload)
+        .orElse(payload);
+  }
+}

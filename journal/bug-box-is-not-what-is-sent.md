@@ -20,7 +20,8 @@ Saying "no patient" looked like a change of format. It is not: 0.5.0 reads an em
 
 **Cost.** A correction waits until its device has caught up, and the loser of a race between an author's devices must be sent again.
 
-**Still open.** A correction may overtake the author's previous one while that uploads its file. It then shows the older file until the new one lands, or for good if that is cancelled.
+**Still open.** A correction may overtake the author's previous one while that uploads its file. It then has no file until the new one lands, or for good if that is cancelled.
+It used to show the file that had been replaced. Holding it back would leave the wrong dose standing.
 
 **Tests.** `AsWrittenTest` has two devices correct, retag, withdraw and resend at random. `AsShownTest` has the page, and `ImpliedPatientTest` programs.
 

@@ -12,9 +12,11 @@ export function patientLine({ summary, composer: { draft } }) {
   const { patient: chosen, original } = draft.writing;
   const patient = patientOf(draft.writing, summary.patient);
   if (!patient) return nothing;
-  const remove = () => draft.change({ patient: original && null });
+  // A message that names nobody would be read as the conversation's patient's.
+  const canBeNobodys = original || !summary.patient;
+  const remove = () => draft.change({ patient: canBeNobodys ? null : undefined });
   return html`<div class="extra about">
-    ${patientTag(patient)}${chosen || original ? iconButton("close", "Remove the patient", remove) : nothing}
+    ${patientTag(patient)}${chosen || canBeNobodys ? iconButton("close", "Remove the patient", remove) : nothing}
   </div>`;
 }
 

@@ -81,6 +81,13 @@ class PagerIT {
     ward.as("nurse", "mute", chat).succeeds();
     assertThat(ward.as("nurse", "mute").succeeds().out())
         .contains("Bed 4 [Patient: Doe, John, 12]");
+    String[] order = {"send", chat, "morphine", "--id=" + "c3".repeat(16)};
+    ward.as("doctor", order).succeeds();
+    ward.as("doctor", "tag", chat, "--patient=Mary Poe", "--patient-number=13").succeeds();
+    ward.as("doctor", order).succeeds();
+    assertThat(ward.as("nurse", "read", chat).succeeds().out())
+        .containsOnlyOnce("morphine")
+        .contains("[Patient: Doe, John, 12] morphine");
   }
 
   @Test

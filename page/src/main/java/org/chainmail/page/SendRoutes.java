@@ -27,6 +27,9 @@ record SendRoutes(
     Unfinished unfinished,
     Uploads uploads,
     Citing citing) {
+  /** Urgent words go ahead of a larger file. */
+  static final int QUICK_FILE_BYTES = 1024 * 1024;
+
   void addTo(Routes routes) {
     routes.post("send", this::send);
     routes.post("resend", this::resend);
@@ -125,6 +128,11 @@ record SendRoutes(
     if (!unfinished.wasSent(options.id().orElseThrow())) {
       if (files.isEmpty()) {
         sendNow(conversation, content, options, seenVersions(message));
+      } else if (cannotWaitFor(files.getFirst(), content)) {
+        sendNow(conversation, content, options, List.of());
+        SendOptions next = options.withId(session.device().newSendId());
+        uploads.startBehind(
+            options.id().orElseThrow(), withFiles(conversation.id(), wordless(content), files, next));
       } else {
         uploads.start(
             withFiles(conversation.id(), citing.written(conversation, content), files, options),
@@ -133,6 +141,14 @@ record SendRoutes(
     }
     message.optionalText("draft").ifPresent(unfinished::removeDraft);
     call.answer(new Shown.DraftChange(unfinished.draftsRevision(), false));
+  }
+
+  private static boolean cannotWaitFor(PickedFile file, Content words) {
+    return words.urgent() && !words.text().isEmpty() && words.corrects().isEmpty() && file.size() > QUICK_FILE_BYTES;
+  }
+
+  private static Content wordless(Content content) {
+    return content.patient().map(Content.of("")::about).orElse(Content.of(""));
   }
 
   private SendId idOf(Fields message) {
@@ -163,14 +179,13 @@ record SendRoutes(
   /** A message holds one file, so further files follow in messages of their own. */
   private List<WaitingMessage> withFiles(
       ConversationId conversation, Content content, List<PickedFile> files, SendOptions options) {
-    Content further = content.patient().map(Content.of("")::about).orElse(Content.of(""));
     List<WaitingMessage> messages = new ArrayList<>();
     for (PickedFile file : files) {
       boolean first = messages.isEmpty();
       messages.add(
           new WaitingMessage(
               conversation,
-              first ? content : further,
+              first ? content : wordless(content),
               Optional.of(file),
               first ? options : options.withId(session.device().newSendId()),
               new WaitingMessage.Moving()));

@@ -86,6 +86,12 @@ final class Uploads implements DeviceListener {
     startNext(first.conversation());
   }
 
+  /** For files whose words have gone ahead, in a message of their own. */
+  void startBehind(SendId words, List<WaitingMessage> files) {
+    files.forEach(file -> awaitedWords.put(file.id(), words));
+    start(files, List.of());
+  }
+
   /** The user has sent a message that goes ahead of all that are moving. */
   void onOvertakenBy(SendId words, ConversationCore conversation) {
     unfinished.messagesOf(conversation).stream()

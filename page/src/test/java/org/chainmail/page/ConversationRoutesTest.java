@@ -2,6 +2,7 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.device.PageWard;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,5 +106,20 @@ class ConversationRoutesTest extends WritingTest {
     user.inStep((_, page) -> page.handle(new Request("GET", "updates", new byte[0]), stream));
     hospital.pass(Duration.ofSeconds(5));
     return lines;
+  }
+
+  @Test
+  void aMuteThatFailsNamesTheServerThatIsDown() {
+    PageWard hospital = new PageWard();
+    PageWard.User user = hospital.enrol("ada");
+    ConversationId chat = hospital.found(user, hospital.enrol("ben"));
+    List<String> failures = new ArrayList<>();
+
+    user.inStep(
+        (device, _) ->
+            device.attention().setMuted(chat, true, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
+    hospital.pass(Duration.ofSeconds(30));
+
+    assertThat(failures).singleElement().asString().contains("authority server could not be asked");
   }
 }

@@ -75,7 +75,7 @@ class UploadsTest extends WritingTest {
         3,
         "2 mg",
         Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
-    assertThat(standing()).containsExactly("2 mg chart");
+    assertThat(standing()).containsExactly("2 mg");
 
     givePiece(scan, 0, 10);
     assertThat(doctor.texts()).hasSize(3);
@@ -83,7 +83,7 @@ class UploadsTest extends WritingTest {
   }
 
   @Test
-  void aCorrectionKeepsTheFileThatStoodIfTheOneThatItOvertookIsCancelled() {
+  void aReplacedFileDoesNotComeBackIfTheCorrectionThatReplacedItIsCancelled() {
     send(1, "10 mg", Map.of("files", List.of(chart)));
     givePiece(chart, 0, 3);
     Map<String, ?> first = Map.of("kind", "correction", "index", 1);
@@ -96,7 +96,20 @@ class UploadsTest extends WritingTest {
     nurse.post(at + "cancel", Map.of("send", id(2)));
 
     assertThat(outbox()).singleElement().asString().startsWith("refused: 5 mg");
-    assertThat(standing()).containsExactly("2 mg chart");
+    assertThat(standing()).containsExactly("2 mg");
+  }
+
+  @Test
+  void urgentWordsDoNotWaitForALargeFile() {
+    Map<String, Object> film = file("film", SendRoutes.QUICK_FILE_BYTES + 1);
+    send(1, "come now", Map.of("urgent", true, "files", List.of(film)));
+    hospital.pass(WITHOUT_AUTHORITY);
+    assertThat(doctor.texts()).containsExactly("[urgent] come now");
+
+    givePiece(film, 0, SendRoutes.QUICK_FILE_BYTES);
+    givePiece(film, SendRoutes.QUICK_FILE_BYTES, 1);
+
+    assertThat(doctor.texts()).last().asString().startsWith("[file film");
   }
 
   @Test

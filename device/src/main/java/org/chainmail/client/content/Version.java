@@ -76,7 +76,7 @@ public record Version(
   }
 
   Version choosingNoFileYet() {
-    return new Version(first, order, 0, urgencyOrder, known, answers);
+    return new Version(first, order, order - 1, urgencyOrder, known, answers);
   }
 
   Version choosingUrgency() {

@@ -173,7 +173,7 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
 
   @Override
   public void onUnreachable() {
-    failAll(connector.problem().orElseThrow());
+    failAll("the hospital's authority server could not be asked (" + connector.problem().orElseThrow() + ")");
   }
 
   private void failAll(String why) {

@@ -1,6 +1,7 @@
 package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -291,8 +292,15 @@ class PagerScreensTest extends WardTest {
     reader.press("Acknowledge");
     assertThat(reader.find(".closed")).containsText("You have acknowledged");
 
-    tab.press("Count");
-    assertThat(tab.find("dialog")).containsText("Acknowledged by 1 of 2");
+    // The reader's page says so before their mark has reached the relay.
+    await()
+        .atMost(Chromium.PATIENCE)
+        .pollInSameThread()
+        .until(
+            () -> {
+              tab.press("Count");
+              return tab.find("dialog").innerText().contains("Acknowledged by 1 of 2");
+            });
     tab.screenshot("notices");
   }
 

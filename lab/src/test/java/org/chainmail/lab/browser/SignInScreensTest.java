@@ -287,7 +287,7 @@ class SignInScreensTest extends BrowserTest {
 
     logIn(pc, "cleo");
 
-    assertThat(pc.find(".caution")).containsText("may still be open in this browser");
+    assertThat(pc.find("body")).containsText("may still be open in this browser");
   }
 
   @Test

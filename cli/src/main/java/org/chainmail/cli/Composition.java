@@ -138,11 +138,11 @@ record Composition(
     }
   }
 
-  /** A correction keeps the mentions and the patient that it is not given. */
+  /** A correction keeps the mentions that it is not given, and any message may get a patient. */
   private boolean hasSameTags(Content other) {
     return (Set.copyOf(mentions).equals(Set.copyOf(other.mentioned()))
             || (correct != null && mentions.isEmpty()))
-        && (patient.equals(other.patient()) || (correct != null && patient.isEmpty()));
+        && (patient.equals(other.patient()) || patient.isEmpty());
   }
 
   private static Message own(Device device, Message original) {

@@ -147,7 +147,8 @@ public final class ConversationCore {
           .post(correcting.written(draft, List.of()).toPayload(), options, watcher);
     }
     ImpliedPatient implied = new ImpliedPatient(history(), parts, options.id());
-    boolean hasPatient = Content.citationIn(given).isPresent() && Patient.inTitle(titleAsMeant()).isPresent();
+    boolean hasPatient =
+        Content.citationIn(given).isPresent() && Patient.inTitle(titleAsMeant()).isPresent();
     Payload payload = hasPatient ? implied.naming(implied.ofReply(given), given) : given;
     return aboutItsTitle(payload, options)
         .map(

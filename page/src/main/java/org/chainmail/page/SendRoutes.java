@@ -132,7 +132,8 @@ record SendRoutes(
         sendNow(conversation, content, options, List.of());
         SendOptions next = options.withId(session.device().newSendId());
         uploads.startBehind(
-            options.id().orElseThrow(), withFiles(conversation.id(), wordless(content), files, next));
+            options.id().orElseThrow(),
+            withFiles(conversation.id(), wordless(content), files, next));
       } else {
         uploads.start(
             withFiles(conversation.id(), citing.written(conversation, content), files, options),
@@ -144,7 +145,10 @@ record SendRoutes(
   }
 
   private static boolean cannotWaitFor(PickedFile file, Content words) {
-    return words.urgent() && !words.text().isEmpty() && words.corrects().isEmpty() && file.size() > QUICK_FILE_BYTES;
+    return words.urgent()
+        && !words.text().isEmpty()
+        && words.corrects().isEmpty()
+        && file.size() > QUICK_FILE_BYTES;
   }
 
   private static Content wordless(Content content) {

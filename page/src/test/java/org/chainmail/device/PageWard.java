@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.Callback;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.page.PageHost;
 import org.chainmail.page.PageService;
 import org.chainmail.page.Reply;
@@ -98,6 +99,14 @@ public final class PageWard {
 
     public void cutOff() {
       device.cutOff();
+    }
+
+    public void failToReachTheAuthority() {
+      for (TestHost.Dialled dial : List.copyOf(device.host.dialled)) {
+        if (dial.server == ServerRole.AUTHORITY && !dial.closed) {
+          device.step(() -> dial.events.onClosed("it cannot be reached", false));
+        }
+      }
     }
 
     public void reconnect() {

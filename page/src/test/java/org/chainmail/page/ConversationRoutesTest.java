@@ -2,7 +2,6 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.device.PageWard;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,15 +109,14 @@ class ConversationRoutesTest extends WritingTest {
 
   @Test
   void aMuteThatFailsNamesTheServerThatIsDown() {
-    PageWard hospital = new PageWard();
-    PageWard.User user = hospital.enrol("ada");
-    ConversationId chat = hospital.found(user, hospital.enrol("ben"));
     List<String> failures = new ArrayList<>();
 
-    user.inStep(
+    nurse.inStep(
         (device, _) ->
-            device.attention().setMuted(chat, true, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
-    hospital.pass(Duration.ofSeconds(30));
+            device
+                .attention()
+                .setMuted(ward, true, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
+    nurse.failToReachTheAuthority();
 
     assertThat(failures).singleElement().asString().contains("authority server could not be asked");
   }

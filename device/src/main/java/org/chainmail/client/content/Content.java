@@ -248,7 +248,10 @@ public record Content(
         text, urgent, cites, Optional.empty(), version.map(Version::choosingFile), extensions);
   }
 
-  /** For a correction whose file may never be saved, so that later ones have neither that nor the one that it replaces. */
+  /**
+   * For a correction whose file may never be saved, so that later ones have neither that nor the
+   * one that it replaces.
+   */
   public Content awaitingItsFile() {
     return new Content(
         text, urgent, cites, Optional.empty(), version.map(Version::choosingNoFileYet), extensions);

@@ -173,7 +173,10 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
 
   @Override
   public void onUnreachable() {
-    failAll("the hospital's authority server could not be asked (" + connector.problem().orElseThrow() + ")");
+    failAll(
+        "the hospital's authority server could not be asked ("
+            + connector.problem().orElseThrow()
+            + ")");
   }
 
   private void failAll(String why) {

@@ -21,8 +21,4 @@ It asks each node that connects for those of the last hour's datings. It calls a
 **Test.** Four cases in `UnwitnessedLastEntriesTest`. The three named `itStandsThoughTheWitness...` were seen to fail before their part of the fix.
 `theWitnessRemembersALastMessageThroughALossOfPower` fails at `1eb6edab`.
 
-**Left.** These come from reading the code, and have no test. Each needs a message that no witness and no colleague saw.
-
-- A node has its heads countersigned twice, a second apart. If every node is still replaying its log then, nobody vouches for the message.
-- A device does not ask again once it is told that a dating is closed. That can happen while the witness reaches no node, or just before a later owner has heard from one.
-- Nodes are asked again only about the latest 256 revocations, for an hour, and only at level 2, since level 1 does not store when a dating began.
+Three more ways were [mended later](bug-dating-closes-too-soon.md).

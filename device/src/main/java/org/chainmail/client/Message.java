@@ -57,7 +57,9 @@ public record Message(
     /** It is a post that this release cannot read. A later one may. */
     UNKNOWN_FORM,
     /** An admin ordered its body erased. */
-    ERASED
+    ERASED,
+    /** The relay gave a former member no body. Any order to erase lies past what they may read. */
+    NOT_SUPPLIED
   }
 
   public enum Timing {

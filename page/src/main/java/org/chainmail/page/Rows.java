@@ -91,6 +91,8 @@ final class Rows {
             case UNREADABLE -> bare(item, "unreadable", "");
             case UNKNOWN_FORM -> bare(item, "unknown-form", "");
             case ERASED -> bare(item, "erased", "");
+            case NOT_SUPPLIED ->
+                bare(item, "notice", "A message was erased after you left, or is being withheld.");
           };
     };
   }

@@ -1,6 +1,8 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
@@ -52,10 +54,12 @@ final class DatingCopies {
   /** For each node, the devices of which it has yet to send all that it keeps. */
   private final Map<Connection, Set<Hash>> awaited = new LinkedHashMap<>();
 
+  /** For each node, when it was first asked about each device on this connection. */
+  private final Table<Connection, Hash, Long> askedAtNanos = HashBasedTable.create();
+
   private final Map<Hash, Long> recalledAtNanos = new HashMap<>();
   private final long startedAtNanos;
   private long linkedAtNanos;
-  private long lastLinkedAtNanos;
 
   DatingCopies(
       DatedHeads heads,
@@ -73,9 +77,8 @@ final class DatingCopies {
 
   /** The datings of {@code latelyDated} may have ended without this node's countersigned heads. */
   void onOpen(Connection node, List<Hash> latelyDated) {
-    lastLinkedAtNanos = nanoTime.getAsLong();
     if (awaited.isEmpty()) {
-      linkedAtNanos = lastLinkedAtNanos;
+      linkedAtNanos = nanoTime.getAsLong();
     }
     awaited.put(node, new HashSet<>());
     Stream.concat(recalledAtNanos.keySet().stream(), latelyDated.stream())
@@ -87,9 +90,11 @@ final class DatingCopies {
 
   void onClose(Connection node) {
     awaited.remove(node);
+    askedAtNanos.row(node).clear();
   }
 
   void leave(Hash device, Collection<ConversationId> conversations) {
+    awaited.keySet().forEach(node -> askedAtNanos.row(node).putIfAbsent(device, startedAtNanos));
     for (List<ConversationId> some :
         Iterables.partition(conversations, LastHeadsFrames.CONVERSATIONS_PER_COPY)) {
       KeptDating.Claims.Builder claims =
@@ -126,8 +131,14 @@ final class DatingCopies {
     recalledAtNanos.values().removeIf(at -> now - at > FORGOTTEN_AFTER.toNanos());
     if (!recalledAtNanos.containsKey(device)) {
       if (heads.isDated(device)) {
+        List<Connection> nodes = List.copyOf(awaited.keySet());
+        nodes.stream()
+            .filter(node -> !askedAtNanos.contains(node, device))
+            .forEach(node -> ask(node, device));
         return now - startedAtNanos < PATIENCE.toNanos()
-            || (now - lastLinkedAtNanos < PATIENCE.toNanos() && isAwaited(device));
+            || (isAwaited(device)
+                && askedAtNanos.column(device).values().stream()
+                    .anyMatch(at -> now - at < PATIENCE.toNanos()));
       }
       recalledAtNanos.put(device, now);
       awaited.keySet().forEach(node -> ask(node, device));
@@ -142,6 +153,9 @@ final class DatingCopies {
   }
 
   private void ask(Connection node, Hash device) {
+    if (heads.isDated(device)) { // A device may name any hash, so no other is remembered.
+      askedAtNanos.row(node).putIfAbsent(device, nanoTime.getAsLong());
+    }
     awaited.computeIfAbsent(node, _ -> new HashSet<>()).add(device);
     node.send(Lodgements.newBuilder().addRecalled(Protos.bytes(device)).build());
   }

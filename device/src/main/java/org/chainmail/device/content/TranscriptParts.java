@@ -19,6 +19,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.text.Legible;
@@ -127,7 +128,7 @@ public final class TranscriptParts implements Parts {
   }
 
   private String heading() {
-    return "%s\nConversation %s\n".formatted(Legible.line(summary.title()), summary.id())
+    return "%s\nConversation %s\n".formatted(Legible.line(title()), summary.id())
         + summary
             .predecessor()
             .map(Control.Predecessor::conversation)
@@ -138,6 +139,15 @@ public final class TranscriptParts implements Parts {
             ? "WARNING: tampering was detected in this conversation.\n"
             : "")
         + members();
+  }
+
+  private String title() {
+    return summary.title().isEmpty()
+        ? summary
+            .partner()
+            .map(user -> "Chat with " + colleagues.of(List.of(user)).getFirst().label())
+            .orElse("No title")
+        : summary.title();
   }
 
   private String entries(List<Item> items, Annotations annotations) {
@@ -273,6 +283,9 @@ public final class TranscriptParts implements Parts {
         .map(Content::mentioned)
         .filter(users -> !users.isEmpty())
         .ifPresent(users -> lines.add("for @" + Joiner.on(", @").join(users)));
+    if (message.content().filter(it -> it.extensions().contains(CallState.REACHED)).isPresent()) {
+      lines.add("says that people were reached in another way");
+    }
     message.letter().ifPresent(_ -> lines.addFirst(time.apply(message.atMillis())));
     return lines.stream().map(line -> "\n  " + line).collect(Collectors.joining());
   }
@@ -285,6 +298,7 @@ public final class TranscriptParts implements Parts {
       case UNREADABLE -> "[unreadable]";
       case UNKNOWN_FORM -> "[in a form that this release cannot read]";
       case ERASED -> "[erased]";
+      case NOT_SUPPLIED -> "[erased after you left, or withheld by the relay]";
     };
   }
 }

@@ -267,10 +267,15 @@ public final class ActiveConversation
 
   /** False while there is nothing to ask. */
   private boolean dateRevocations() {
-    if (dating == null && !state.roster().undated(state.view().chain()).isEmpty()) {
+    return (dating != null || !state.roster().undated(state.view().chain()).isEmpty())
+        && dating().advance();
+  }
+
+  private RevocationDating dating() {
+    if (dating == null) {
       dating = new RevocationDating(state, catchUp, gap, device.findings().heads());
     }
-    return dating != null && dating.advance();
+    return dating;
   }
 
   /** False while there is nothing to do. */
@@ -550,6 +555,9 @@ public final class ActiveConversation
   /** Once it has all that the relay has, and has asked for any key that it lacks. */
   public void whenCaughtUp(Callback<Summary> result) {
     long ticket = gap.refresh();
+    if (!state.roster().disownedByDating(state.view().chain()).isEmpty()) {
+      dating().askAgain();
+    }
     if (state.view().chain().isEmpty()) {
       device.foreground().enter(state.id());
     }

@@ -35,6 +35,7 @@ final class RevocationDating {
   /** For a witness that has just heard of the revocation, and is still asking the relay. */
   private static final long PATIENCE_MILLIS = 3000;
 
+  private static final long FIRST_RETRY_MILLIS = 300;
   private static final int PAGE_ENTRIES = 256;
 
   private final ConversationState state;
@@ -43,6 +44,7 @@ final class RevocationDating {
   private final HeadChecks heads;
   private final Backoff retries;
   private boolean asking;
+  private boolean askingAgain;
   private boolean awaited;
   private long patientUntilMillis;
 
@@ -51,7 +53,7 @@ final class RevocationDating {
     this.task = task;
     this.gap = gap;
     this.heads = heads;
-    retries = new Backoff(task, 300, 15_000);
+    retries = new Backoff(task, FIRST_RETRY_MILLIS, 15_000);
   }
 
   boolean isAsking() {
@@ -75,7 +77,36 @@ final class RevocationDating {
       Set<Hash> awaitedFirst = Sets.union(state.roster().awaited(chain), undated);
       ask(Maps.toMap(Iterables.limit(awaitedFirst, PostLimits.REVOKED_DEVICES), chain::lastSeq));
     }
-    return asking || !undated.isEmpty();
+    return asking || askingAgain || !undated.isEmpty();
+  }
+
+  /** A witness may hear of a countersigned head after it has closed a dating. Nothing waits. */
+  void askAgain() {
+    if (!askingAgain && heads.hasWitness()) {
+      askAgainUntil(state.steps().nowMillis() + PATIENCE_MILLIS);
+    }
+  }
+
+  private void askAgainUntil(long lastMillis) {
+    Set<Hash> doubted = state.roster().disownedByDating(state.view().chain());
+    askingAgain = true;
+    heads.datings(
+        state.id(),
+        ImmutableSet.copyOf(Iterables.limit(doubted, PostLimits.REVOKED_DEVICES)),
+        datings -> {
+          for (Hash device : List.copyOf(state.roster().disownedByDating(state.view().chain()))) {
+            datingOf(device, datings)
+                .flatMap(dating -> inTime(device, dating))
+                .filter(shown -> shown.seq() > state.roster().cutoffs().lastSeq(device))
+                .ifPresent(shown -> accept(device, shown));
+          }
+          askingAgain =
+              datings.stream().anyMatch(Dating::getOpen) && state.steps().nowMillis() < lastMillis;
+          if (askingAgain) {
+            state.task(() -> askAgainUntil(lastMillis)).in(FIRST_RETRY_MILLIS);
+          }
+          task.soon();
+        });
   }
 
   private void ask(Map<Hash, Long> lastSeqs) {
@@ -117,28 +148,14 @@ final class RevocationDating {
   }
 
   private void take(Hash device, long askedSeq, List<Dating> datings) {
-    ByteString name = Protos.bytes(device);
-    Dating dating = Iterables.find(datings, each -> each.getDevice().equals(name), null);
+    Dating dating = datingOf(device, datings).orElse(null);
     if (dating == null) {
       state.put(state.roster().afterAsking(device, askedSeq, false));
       return;
     }
     List<Head> told = parse(dating.getHeadsList()).toList();
     View view = state.view();
-    OptionalLong recordedAt = view.roster().recordedAt(device);
-    Stream.concat(
-            told.stream().filter(this::isOnThisChain),
-            parse(dating.getPledgedList()).filter(this::isStored))
-        .mapToLong(head -> Math.min(head.index(), view.head().index()))
-        // A head that holds the revocation itself was taken late, as by a witness that was down.
-        .filter(index -> index < recordedAt.orElse(Long.MAX_VALUE))
-        .max()
-        .ifPresent(
-            index ->
-                state.put(
-                    state
-                        .roster()
-                        .afterDating(device, inTime(device, index), view.chain(), state.self())));
+    inTime(device, dating).ifPresent(shown -> accept(device, shown));
     boolean closed =
         !dating.getOpen()
             && view.roster().isVerified()
@@ -148,6 +165,15 @@ final class RevocationDating {
     if (!dating.getOpen() || state.steps().nowMillis() >= patientUntilMillis) {
       state.put(state.roster().afterAsking(device, askedSeq, closed));
     }
+  }
+
+  private static Optional<Dating> datingOf(Hash device, List<Dating> datings) {
+    ByteString name = Protos.bytes(device);
+    return datings.stream().filter(each -> each.getDevice().equals(name)).findFirst();
+  }
+
+  private void accept(Hash device, InTime shown) {
+    state.put(state.roster().afterDating(device, shown, state.view().chain(), state.self()));
   }
 
   private static Stream<Head> parse(List<ByteString> heads) {
@@ -176,6 +202,19 @@ final class RevocationDating {
   /** Whether the device will be given no more of the chain. */
   private boolean isComplete() {
     return gap.isCurrent() && (!state.isMember() || state.isRestored());
+  }
+
+  private Optional<InTime> inTime(Hash device, Dating dating) {
+    View view = state.view();
+    OptionalLong recordedAt = view.roster().recordedAt(device);
+    return Stream.concat(
+            parse(dating.getHeadsList()).filter(this::isOnThisChain),
+            parse(dating.getPledgedList()).filter(this::isStored))
+        .map(head -> Math.min(head.index(), view.head().index()))
+        // A head that holds the revocation itself was taken late, as by a witness that was down.
+        .filter(index -> index < recordedAt.orElse(Long.MAX_VALUE))
+        .max(Long::compare)
+        .map(index -> inTime(device, index));
   }
 
   private InTime inTime(Hash device, long index) {

@@ -59,8 +59,7 @@ public final class ItemReader {
     if (letter.isPresent()) {
       legibility = Message.Legibility.READABLE;
     } else if (entry.isErased()) {
-      boolean ordered = stored.index() < orderedErasure;
-      legibility = ordered ? Message.Legibility.ERASED : Message.Legibility.UNREADABLE;
+      legibility = withoutBody(stored.index());
     } else {
       legibility =
           view.keyring().has(entry.header().epoch())
@@ -84,6 +83,13 @@ public final class ItemReader {
         crossing.overtakenBy(),
         crossing.onlyErased(),
         Optional.empty());
+  }
+
+  private Message.Legibility withoutBody(long index) {
+    if (index < orderedErasure) {
+      return Message.Legibility.ERASED;
+    }
+    return state.isMember() ? Message.Legibility.UNREADABLE : Message.Legibility.NOT_SUPPLIED;
   }
 
   /** An original that the device lacks gets the benefit of the doubt. */

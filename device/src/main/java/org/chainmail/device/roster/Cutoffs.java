@@ -174,7 +174,7 @@ public final class Cutoffs {
     return lastSeqs.keySet();
   }
 
-  long lastSeq(Hash device) {
+  public long lastSeq(Hash device) {
     return lastSeqs.getOrDefault(device, Long.MAX_VALUE);
   }
 

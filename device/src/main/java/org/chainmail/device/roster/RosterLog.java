@@ -296,25 +296,37 @@ public final class RosterLog {
     }
     Set<Hash> known = undated;
     if (known == null) {
-      Stream<Hash> unseen =
-          sightings.byDevice().entrySet().stream()
-              .filter(
-                  it ->
-                      it.getValue().revoked()
-                          && it.getValue().cutoff().seen() < it.getValue().lastSeq())
-              .map(Map.Entry::getKey);
-      Stream<Hash> disowned =
-          agreed().devices().stream()
-              .filter(device -> agreed().lastSeq(device) < chain.lastSeq(device))
-              .sorted();
-      known =
-          Streams.concat(unseen, disowned, unvouched())
-              .filter(device -> !sightings.dated(device).closed())
-              .filter(device -> sightings.dated(device).witnessed() < chain.lastSeq(device))
-              .collect(ImmutableSet.toImmutableSet());
+      known = inDoubt(chain, /* closed= */ false);
       undated = chain.isEmpty() ? null : known; // A joiner has its log before its chain.
     }
     return known;
+  }
+
+  /** Those with entries that do not stand, of which the witness has said that it knows no more. */
+  public Set<Hash> disownedByDating(ChainState chain) {
+    return sightings.dates().isEmpty()
+        ? Set.of()
+        : Sets.filter(
+            inDoubt(chain, /* closed= */ true),
+            device -> cutoffs().lastSeq(device) < chain.lastSeq(device));
+  }
+
+  private Set<Hash> inDoubt(ChainState chain, boolean closed) {
+    Stream<Hash> unseen =
+        sightings.byDevice().entrySet().stream()
+            .filter(
+                it ->
+                    it.getValue().revoked()
+                        && it.getValue().cutoff().seen() < it.getValue().lastSeq())
+            .map(Map.Entry::getKey);
+    Stream<Hash> disowned =
+        agreed().devices().stream()
+            .filter(device -> agreed().lastSeq(device) < chain.lastSeq(device))
+            .sorted();
+    return Streams.concat(unseen, disowned, unvouched())
+        .filter(device -> sightings.dated(device).closed() == closed)
+        .filter(device -> sightings.dated(device).witnessed() < chain.lastSeq(device))
+        .collect(ImmutableSet.toImmutableSet());
   }
 
   /**

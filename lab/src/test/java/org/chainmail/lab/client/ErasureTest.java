@@ -64,6 +64,6 @@ class ErasureTest {
     former.resume();
 
     assertThat(texts(member, ward)).hasSize(2102).endsWith("kept").isSubsetOf("ERASED", "kept");
-    assertThat(texts(former, ward)).containsExactly("UNREADABLE");
+    assertThat(texts(former, ward)).containsExactly("NOT_SUPPLIED");
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.content.Content;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.ConversationId;
@@ -30,6 +32,19 @@ class RecordsAfterRestoreTest extends DisasterWard {
         .extracting(part -> part.state().conversation())
         .hasSize(3)
         .isEqualTo(partsOn(nurse));
+  }
+
+  @Test
+  void theTranscriptOfAChatNamesTheColleague() {
+    NewConversation plan = NewConversation.of("", List.of(doctor.user()));
+    sister.run(it -> it.found(plan, it.newSendId(), noted()));
+    settle();
+    ConversationId chat =
+        sister.recorder().heardOf().stream().filter(it -> !it.equals(ward)).findAny().orElseThrow();
+
+    byte[] text = whole(sister, it -> it.conversation(chat).history().transcript(_ -> "then"));
+
+    assertThat(new String(text, UTF_8)).startsWith("Chat with doctor");
   }
 
   @Test

@@ -9,9 +9,12 @@ import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The doctor's phone is revoked, nobody saw its last entries arrive, and the witness fails. */
 class UnwitnessedLastEntriesTest extends DisasterWard {
@@ -91,6 +94,49 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
           world.runFor(Duration.ofMinutes(1));
           first.machine().kill();
           world.runFor(Duration.ofMinutes(1));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 90})
+  void itStandsAgainForWhoeverAskedWhileTheWitnessReachedNoNode(int minutes) {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    List<Runnable> undoings = new ArrayList<>();
+    Message last =
+        lastMessageBefore(
+            device -> {
+              undoings.addAll(revokeAndStartTheWitnessesOutOfTheRelaysReach(device));
+              world.runFor(Duration.ofMinutes(minutes));
+            });
+    assertThat(last.disowned()).isTrue();
+    undoings.forEach(Runnable::run);
+    world.runFor(Duration.ofMinutes(1));
+
+    summaryOn(nurse, ward);
+    settle();
+
+    assertThat(held(nurse, "stop dose").disowned()).isFalse();
+  }
+
+  @Test
+  void itStandsThoughEveryNodeWasStillTakingUpItsLog() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    assertTheLastMessageStands(
+        device -> {
+          List<SimulatedNode> nodes = site.relay().nodes();
+          List<Runnable> undoings = new ArrayList<>();
+          for (SimulatedNode node : nodes) {
+            node.machine().kill();
+            node.machine().disk().wipe();
+            nodes.forEach(other -> undoings.add(node.machine().cutWayTo(other.machine())));
+          }
+          nodes.forEach(SimulatedNode::start);
+          world.runFor(Duration.ofSeconds(1));
+          device.revoke();
+          world.runFor(Duration.ofSeconds(2));
+          undoings.forEach(Runnable::run);
+          settle();
+          forgetUnfinishedDatings();
         });
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.relay.lodging;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,10 @@ public final class CountersignedHeads {
   private static final Logger LOG = LoggerFactory.getLogger(CountersignedHeads.class);
   private static final int CLAIMS_PER_REQUEST = 512;
 
+  /** For so long after it starts, a node's heads may be behind what it has stored. */
+  private static final Duration STARTING = Duration.ofMinutes(1);
+
+  private final long startedAtNanos;
   private final EventLoop loop;
   private final Function<AuthorityRequest.Builder, CompletableFuture<AuthorityReply>> authority;
   private final LastHeadsTeller teller;
@@ -46,6 +51,7 @@ public final class CountersignedHeads {
     this.loop = loop;
     this.authority = authority;
     this.teller = teller;
+    startedAtNanos = loop.ticker().nanoTime();
   }
 
   /** On any thread. */
@@ -68,8 +74,12 @@ public final class CountersignedHeads {
         recent.stream().filter(it -> teller.knowsOf(it) && begun.add(it.certificate())).toList();
     Set<ByteString> asked = new HashSet<>();
     countersign(news, asked);
-    loop.schedule(
-        () -> countersign(news, asked), LastHeadsTeller.SETTLED_MILLIS, TimeUnit.MILLISECONDS);
+    long pause = LastHeadsTeller.SETTLED_MILLIS;
+    boolean isStarting = loop.ticker().nanoTime() - startedAtNanos < STARTING.toNanos();
+    long last = isStarting ? LastHeadsFrames.OPEN_FOR.toMillis() - pause : pause;
+    for (long after = pause; after <= last; after += pause) {
+      loop.schedule(() -> countersign(news, asked), after, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void countersign(List<Revocation> revocations, Set<ByteString> asked) {

@@ -39,6 +39,11 @@ public interface Bucket extends AutoCloseable {
     return items;
   }
 
+  /** Why a call that was given up on has still not ended. It alone does not block. */
+  default Optional<String> whyHung() {
+    return Optional.empty();
+  }
+
   @Override
   default void close() {}
 }

@@ -3,6 +3,7 @@ package org.chainmail.bucket;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -76,13 +77,15 @@ public sealed interface BucketAddress {
   }
 
   record InFolder(Path folder) implements BucketAddress {
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+
     public InFolder {
       folder = folder.toAbsolutePath().normalize();
     }
 
     @Override
     public Bucket open(Map<String, String> environment, long keptFreeBytes) {
-      return new FolderBucket(folder, keptFreeBytes);
+      return new TimedBucket(new FolderBucket(folder, keptFreeBytes), CALL_LIMIT);
     }
 
     @Override

@@ -1,79 +1,230 @@
 package org.chainmail.bucket;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Changes a bucket only once it has seen that nobody else keeps anything at that address. */
+/**
+ * A node's bucket, which it uses only while that is seen to be its cluster's: it has the recorded
+ * identity, most referees write to it too, and no other copy of the cluster is in charge of it. One
+ * thread keeps calling {@link #tend}. The rest is thread-safe.
+ */
 public final class OwnedBucket implements Bucket {
-  private static final String LABEL = "owner";
+  public static final int TENDINGS_A_BEAT = 8;
+
+  private static final int BEATS_OF_PATIENCE = 3;
   private static final String TRIAL = "chainmail-trial";
 
-  private final Bucket bucket;
-  private final byte[] label;
-  private volatile boolean claimed;
+  private record Pulse(Marks.Run run, long beat) {}
 
-  /** The label says whose data it is, and of what kind. */
-  public OwnedBucket(Bucket bucket, String label) {
+  private final Bucket bucket;
+  private final BucketUse use;
+  private final long beatNanos;
+  private final Marks marks;
+  private final BucketIdentity identity;
+  private final Sharers sharers;
+  private final Rivals rivals;
+
+  /** A copy whose mark is older than this may lack something that this node has written. */
+  private final AtomicLong beatAfterLastWrite = new AtomicLong();
+
+  private volatile Pulse pulse;
+  private volatile Optional<String> problem = Optional.empty();
+  private volatile boolean hasIdentity = true;
+  private volatile boolean isShared;
+  private volatile boolean isInCharge;
+  private long beatenAtNanos;
+  private int tendingsInDoubt;
+
+  /**
+   * @param beat how often it changes its mark
+   * @param random differs at each start
+   */
+  public OwnedBucket(
+      Bucket bucket, BucketUse use, String hospital, String node, Duration beat, long random) {
     this.bucket = bucket;
-    this.label = (label + "\n").getBytes(UTF_8);
+    this.use = use;
+    beatNanos = beat.toNanos();
+    marks = new Marks(bucket);
+    identity = new BucketIdentity(bucket, use, hospital, random);
+    sharers = new Sharers(marks, node);
+    rivals = new Rivals(marks, beat.multipliedBy(BEATS_OF_PATIENCE));
+    pulse = new Pulse(new Marks.Run(node, random), 0);
   }
 
   /** Also shows that the key may do all that a node will. */
   public static void requireUnclaimed(Bucket bucket) throws IOException {
-    if (bucket.get(LABEL).isPresent()) {
-      throw taken(bucket);
-    }
+    BucketIdentity.requireUnlabelled(bucket);
     bucket.put(TRIAL, new byte[1]);
     bucket.list("", _ -> false);
     bucket.delete(TRIAL);
   }
 
-  private static IOException taken(Bucket bucket) {
-    return new IOException(
-        bucket + " holds another hospital's data, or data of another kind. Use a new prefix");
+  /** The object by which release 0.5.0 tells that a node keeps files in the same bucket. */
+  public static String fixedMarkOf(String node) {
+    return "nodes/" + node;
   }
 
-  /** Also shows that the bucket can be read and written. */
-  public void claim() throws IOException {
-    if (claimed) {
+  /** Why it cannot be used, unless it is only too early to say. */
+  public Optional<String> problem() {
+    return problem;
+  }
+
+  /** False while a cluster that has had no such bucket is being given one. */
+  public boolean hasIdentity() {
+    return hasIdentity;
+  }
+
+  public boolean mayAdd() {
+    return isShared && problem.isEmpty() && (use == BucketUse.FILES || isInCharge);
+  }
+
+  public boolean mayDelete() {
+    return mayAdd() && isInCharge;
+  }
+
+  /** Changes whenever what was written may be gone. */
+  public long run() {
+    return pulse.run.number();
+  }
+
+  /** May block. */
+  public boolean isSharedWith(String node, Tenants tenants) throws IOException {
+    return sharers.include(node, tenants).orElse(false);
+  }
+
+  public void tend(Tenants tenants, long nowNanos) {
+    boolean isDue = (pulse.beat == 0 && problem.isEmpty()) || nowNanos - beatenAtNanos >= beatNanos;
+    if (tenants.referees().isEmpty() || (!isDue && problem.isPresent())) {
       return;
     }
-    if (!Arrays.equals(bucket.get(LABEL).orElse(label), label)) {
-      throw taken(bucket);
+    try {
+      if (isDue) {
+        beatenAtNanos = nowNanos;
+        identity.check(tenants);
+        beat(tenants);
+      }
+      compareWithReferees(tenants);
+      takeCharge(tenants, nowNanos);
+      problem = Optional.empty();
+    } catch (IOException e) {
+      problem = Optional.of(String.valueOf(e.getMessage()));
     }
-    bucket.put(LABEL, label);
-    claimed = true;
+    hasIdentity = identity.expected(tenants).isPresent();
+  }
+
+  private void beat(Tenants tenants) throws IOException {
+    long found = marks.of(pulse.run).beat();
+    Marks.Run run = pulse.run;
+    if (use == BucketUse.BACKUP && found < pulse.beat) {
+      marks.delete(run);
+      run = new Marks.Run(run.node(), run.number() + 1);
+    } else if (found < Math.min(pulse.beat, beatAfterLastWrite.get())) {
+      throw new IOException(
+          bucket
+              + " is an older copy, which lacks files that were saved. Put the newer one back. If that is lost for good, restart this node");
+    }
+    Pulse next = new Pulse(run, pulse.beat + 1);
+    marks.put(run, new Marks.Mark(next.beat, isInCharge && tenants.isHeardByAll()));
+    pulse = next;
+    tell(tenants);
+  }
+
+  private void tell(Tenants tenants) {
+    tenants.tell(new Tenants.Word(run(), pulse.beat, identity.proposal()));
+  }
+
+  private void compareWithReferees(Tenants tenants) throws IOException {
+    List<String> referees = tenants.referees();
+    List<String> with = new ArrayList<>();
+    List<String> against = new ArrayList<>();
+    for (String referee : referees) {
+      sharers.include(referee, tenants).ifPresent(shares -> (shares ? with : against).add(referee));
+    }
+    // A second backup loses nothing, so one node may send it while the others cannot.
+    isShared =
+        use == BucketUse.FILES ? with.size() > referees.size() / 2 : with.size() >= against.size();
+    if (isShared) {
+      tendingsInDoubt = 0;
+      identity.proposeIfNone(tenants);
+      tell(tenants);
+    } else if (!against.isEmpty()) {
+      throw new IOException(
+          "%s is not where the nodes %s keep '%s'. Every node must name the same bucket"
+              .formatted(bucket, against, use.setting()));
+    } else if (++tendingsInDoubt > BEATS_OF_PATIENCE * TENDINGS_A_BEAT) {
+      throw new IOException(
+          "most of the nodes %s must be seen to use %s too. Start them, with that setting"
+              .formatted(referees, bucket));
+    }
+  }
+
+  private void takeCharge(Tenants tenants, long nowNanos) throws IOException {
+    if (!isInCharge && !rivals.hasSeenTwin() && rivals.areGone(pulse.run, tenants, nowNanos)) {
+      for (Marks.Run run : marks.runs()) {
+        if (run.node().equals(pulse.run.node()) && !run.equals(pulse.run)) {
+          marks.delete(run);
+        }
+      }
+      isInCharge = true;
+    }
+    if (rivals.hasSeenTwin()) {
+      throw new IOException(
+          "another copy of this cluster was running on %s, so this one only reads it. Give a rehearsal its own copy of the bucket. If this is the real cluster, stop the other, and restart this node"
+              .formatted(bucket));
+    }
+  }
+
+  /** A share can go between two beats, so each call looks for this node's mark itself. */
+  private void require(boolean isAllowed) throws IOException {
+    if (!isAllowed) {
+      throw new IOException(problem.orElse(bucket + " is still being checked"));
+    }
+    Pulse last = pulse;
+    if (marks.of(last.run).beat() < last.beat) {
+      throw new IOException(
+          bucket + " lacks what this node has written there. It may have been unmounted");
+    }
   }
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    claim();
+    require(mayAdd());
     bucket.put(key, content);
+    require(mayAdd());
+    beatAfterLastWrite.accumulateAndGet(pulse.beat + 1, Math::max);
   }
 
+  /** Only the cluster's own bucket can say that there is no such object. */
   @Override
   public Optional<byte[]> get(String key) throws IOException {
-    return bucket.get(key);
+    Optional<byte[]> content = bucket.get(key);
+    if (content.isEmpty()) {
+      require(mayAdd());
+    }
+    return content;
   }
 
   @Override
   public void delete(String key) throws IOException {
-    claim();
+    require(mayDelete());
     bucket.delete(key);
+    require(mayDelete());
   }
 
   @Override
   public void list(String folder, Visitor visitor) throws IOException {
-    claim(); // Or another's objects might pass for ours.
+    require(mayAdd());
     bucket.list(folder, visitor);
+    require(mayAdd());
   }
 
   @Override
-  public void close() {
-    bucket.close();
+  public Optional<String> whyHung() {
+    return bucket.whyHung();
   }
 
   @Override

@@ -117,10 +117,16 @@ class BucketTest {
   @Test
   void anothersDataIsLeftAlone() throws IOException {
     Bucket bucket = open(false);
-    new OwnedBucket(bucket, "Larkspur").put("x", SMALL);
+    new Nodes(BucketUse.FILES, "Larkspur").startAll(bucket).tend(2).on("n1").put("x", SMALL);
 
     assertThatIOException()
-        .isThrownBy(() -> new OwnedBucket(bucket, "Foxglove").delete("x"))
+        .isThrownBy(
+            () ->
+                new Nodes(BucketUse.FILES, "Foxglove")
+                    .startAll(bucket)
+                    .tend(2)
+                    .on("n1")
+                    .delete("x"))
         .withMessageContaining("another hospital's data");
     assertThat(bucket.get("x")).isPresent();
   }

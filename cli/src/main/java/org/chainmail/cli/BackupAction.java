@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.ShardRestore;
 import org.chainmail.consensus.backup.StoredBackup;
 import org.chainmail.relay.NodeConfig;
@@ -45,16 +47,26 @@ abstract class BackupAction extends Action {
 
   @Option(
       names = "--newest",
-      description = "Of a shard's histories, take the last written. Default: the longest.")
+      description = "Of two histories, take the one that was last written to.")
   boolean newest;
+
+  @Option(names = "--longest", description = "Of two histories, take the longer.")
+  boolean longest;
 
   abstract int run(StoredBackup backup) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
+    if (newest && longest) {
+      throw misuse("give either --newest or --longest");
+    }
+    StoredBackup.Take take =
+        newest
+            ? StoredBackup.Take.NEWEST
+            : longest ? StoredBackup.Take.LONGEST : StoredBackup.Take.ONLY;
     long beforeMillis = before == null ? Long.MAX_VALUE : before.toEpochMilli();
     try (Bucket bucket = address().open()) {
-      return run(new StoredBackup(bucket, new StoredBackup.Choice(beforeMillis, newest)));
+      return run(new StoredBackup(bucket, new StoredBackup.Choice(beforeMillis, take)));
     }
   }
 
@@ -84,16 +96,29 @@ abstract class BackupAction extends Action {
             .put("position", shard.lastIndex())
             .put("written_at", shard.writtenAt().toString())
             .put("bytes", shard.bytes())
-            .put("has_longer", shard.hasLonger())
-            .put("has_newer", shard.hasNewer()));
-    if (shard.hasLonger() && !newest) {
+            .put("verdict", Wording.name(shard.verdict())));
+    if (shard.verdict() == BackupVerdict.GAP) {
       tell(
-          "  The backup has later entries, which cannot be used: something before them is missing.");
+          "  The backup has a GAP: later entries cannot be used, as something before them is missing.");
     }
-    if (shard.hasNewer()) {
+    if (shard.verdict() == BackupVerdict.BRANCHED) {
       tell(
-          "  A shorter history was written later, as by nodes that started with empty disks. If that is the one you want, use --newest.");
+          "  The backup holds a SECOND HISTORY, as from nodes that started with empty disks, or from an earlier restore. This is the longest. Choose with --longest or --newest.");
     }
+    for (ShardRestore.Ending other : shard.others()) {
+      tell(
+          "  It ends at entry %d, and leaves out a stretch that reached entry %d at %s."
+              .formatted(
+                  shard.lastIndex(),
+                  other.index(),
+                  other.writtenAt().truncatedTo(ChronoUnit.SECONDS)));
+    }
+  }
+
+  static int exitFor(Collection<ShardRestore> shards) {
+    return shards.stream().allMatch(it -> it.verdict() == BackupVerdict.WHOLE)
+        ? Exit.DONE
+        : Exit.PENDING;
   }
 
   /** To be told of each step's bytes, by one thread. */

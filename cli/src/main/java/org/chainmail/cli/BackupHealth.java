@@ -7,8 +7,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.chainmail.consensus.admin.BackupReport;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.consensus.backup.Verdicts;
 
 /** How well the continuous backup is doing, by the nodes' reports. */
 record BackupHealth(ClusterStatus status) {
@@ -22,8 +24,13 @@ record BackupHealth(ClusterStatus status) {
     if (!unguarded().isEmpty()) {
       lines.add("NO running node backs up shards %s.".formatted(unguarded()));
     }
-    if (isIncomplete()) {
-      lines.add("It is INCOMPLETE until a snapshot has been sent.");
+    switch (verdict()) {
+      case GAP, EMPTY -> lines.add("It is INCOMPLETE until a snapshot has been sent.");
+      case BRANCHED ->
+          lines.add(
+              "It holds a SECOND HISTORY until that expires, so a restore of this one needs --newest.");
+      case UNCHECKED, UNRECOGNIZED -> lines.add("It has not been seen to be whole.");
+      case WHOLE -> {}
     }
     lines.addAll(failures());
     return Optional.of(String.join("\n", lines));
@@ -42,7 +49,8 @@ record BackupHealth(ClusterStatus status) {
             _ ->
                 new JsonObject()
                     .put("lag_seconds", lagSeconds())
-                    .put("complete", !isIncomplete() && unguarded().isEmpty())
+                    .put("complete", verdict() == BackupVerdict.WHOLE)
+                    .put("verdict", Wording.name(verdict()))
                     .put("problems", List.copyOf(problems().values())));
   }
 
@@ -50,8 +58,13 @@ record BackupHealth(ClusterStatus status) {
     return reports().mapToInt(report -> report.getValue().getLagSeconds()).max().orElse(0);
   }
 
-  private boolean isIncomplete() {
-    return reports().anyMatch(report -> report.getValue().getIncomplete());
+  /** Whether a restore is known not to give one whole history. */
+  boolean isFlawed() {
+    return verdict() != BackupVerdict.WHOLE && verdict() != BackupVerdict.UNCHECKED;
+  }
+
+  private BackupVerdict verdict() {
+    return Verdicts.of(status);
   }
 
   private List<Integer> unguarded() {

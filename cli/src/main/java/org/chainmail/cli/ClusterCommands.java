@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.lang.annotation.Target;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
+import org.chainmail.consensus.admin.ShardStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,7 +59,11 @@ final class ClusterCommands {
         return showWhen(session, limit, ClusterStatus::getSettled);
       }
       try {
-        show(session, session.status());
+        ClusterStatus status = session.status();
+        show(session, status);
+        if (new BackupHealth(status).isFlawed()) {
+          return Exit.PENDING;
+        }
       } catch (ClusterException e) {
         if (!(session.target() instanceof Target.Folder)) {
           throw e;
@@ -224,15 +230,26 @@ final class ClusterCommands {
           };
       String path = folder.toAbsolutePath().toString();
       ClusterCommand backup = ClusterCommand.newBuilder().setBackupTo(path).build();
-      session.admin().send(List.of(node), backup, COPY_LIMIT);
+      ClusterStatus status = session.admin().send(List.of(node), backup, COPY_LIMIT);
+      List<Integer> shards =
+          status.getShardsList().stream()
+              .filter(shard -> ClusterHealth.replicaNodes(shard).contains(name))
+              .map(ShardStatus::getId)
+              .toList();
+      if (shards.isEmpty()) {
+        throw new CommandFailure(
+            "%s stores no shard, so %s holds no message. Back up the nodes that 'cluster status' lists as replicas."
+                .formatted(name, path));
+      }
       print(
-          "%s wrote its backup to %s.".formatted(name, path),
-          new JsonObject().put("node", name).put("backup", path));
+          "%s wrote its backup to %s. Of the %d shards, it holds %s."
+              .formatted(name, path, status.getShardsCount(), shards),
+          new JsonObject().put("node", name).put("backup", path).put("shards", shards));
       return Exit.DONE;
     }
   }
 
-  private static boolean has(ClusterStatus status, String node) {
+  static boolean has(ClusterStatus status, String node) {
     return status.getNodesList().stream()
         .anyMatch(member -> member.getSpec().getName().equals(node));
   }

@@ -50,9 +50,10 @@ record ClusterHealth(ClusterStatus status) {
           .formatted(String.join(" and ", fullNodes()));
     }
     if (status.getSettled()) {
-      return (allServersWork && cutOff().isEmpty() && filesProblems().isEmpty()
-              ? "Healthy"
-              : "Serving")
+      BackupHealth backup = new BackupHealth(status);
+      boolean bucketsWork =
+          filesProblems().isEmpty() && backup.failures().isEmpty() && !backup.isFlawed();
+      return (allServersWork && cutOff().isEmpty() && bucketsWork ? "Healthy" : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();

@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Rebuild this host's stopped servers from the continuous backup.",
-      "Whatever a server still has is left alone, so it is safe to run again."
+      "Whatever a server still has is left alone, so it is safe to run again.",
+      "Exits with 4 if a shard has a gap, a second history, or nothing."
     })
 final class RestoreCommand extends BackupAction {
   @Option(
@@ -35,14 +38,23 @@ final class RestoreCommand extends BackupAction {
       description = "In place of --dir: the authority's data folder. Needs --from.")
   @Nullable Path authority;
 
+  private final Set<ShardRestore> judged = ConcurrentHashMap.newKeySet();
+
   @Override
   int run(StoredBackup backup) throws IOException {
     byte[] directory = backup.directory();
+    if (before != null) {
+      backup.requireReachBack();
+    }
     if (authority != null) {
       restoreAuthority(authority, directory);
     }
     if (nodeFile != null) {
       restoreNode(backup, nodeFile, directory);
+    }
+    if (exitFor(judged) != Exit.DONE) {
+      tell(
+          "The backup is not one whole history, so saved messages may be missing. 'chainmail cluster verify-backup' says where.");
     }
     if (authority != null || nodeFile != null) {
       tell("Once every server is restored and started, run 'chainmail cluster resume'.");
@@ -52,7 +64,7 @@ final class RestoreCommand extends BackupAction {
           "Next: %1$s up --detach%2$s && %1$s cluster resume%2$s"
               .formatted(Folders.launcher(), Folders.dirOption(dir.path)));
     }
-    return Exit.DONE;
+    return exitFor(judged);
   }
 
   private void restoreFolder(StoredBackup backup, byte[] directory) throws IOException {
@@ -109,11 +121,13 @@ final class RestoreCommand extends BackupAction {
     }
     try (NodeRestore restore = new NodeRestore(backup, name, config.data())) {
       for (int shard : restore.shardsPresent()) {
+        judged.add(backup.shard(shard));
         tell(
             "%s still has shard %d, which is left alone. If it began from an empty disk, move %s away and run this again."
                 .formatted(name, shard, config.data()));
       }
       List<ShardRestore> shards = restore.shardsLacking();
+      judged.addAll(shards);
       // So that an authority which is started on an older directory is stopped.
       PrivateFiles.createFolder(config.directoryFolder());
       PrivateFiles.writeUnlessPresent(config.directoryFile(), directory);

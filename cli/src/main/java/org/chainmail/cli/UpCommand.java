@@ -88,7 +88,9 @@ final class UpCommand extends Action {
       if (host == null) {
         cluster.init();
         ClusterStatus status = cluster.awaitReady();
-        own.forEach(server -> requireServing(cluster, server));
+        own.stream()
+            .filter(server -> isMember(server, status))
+            .forEach(server -> requireServing(cluster, server));
         new ClusterHealth(status).filesProblems().forEach(it -> tell(it));
         new BackupHealth(status).failures().forEach(it -> tell(it));
       }
@@ -103,6 +105,11 @@ final class UpCommand extends Action {
     } else {
       welcome(cluster, ready);
     }
+  }
+
+  /** A node that was drained stays in the folder. */
+  private static boolean isMember(Server server, ClusterStatus status) {
+    return server.kind() != Server.Kind.NODE || ClusterCommands.has(status, server.name());
   }
 
   private static void requireServing(LocalCluster cluster, Server server) {

@@ -83,6 +83,11 @@ public interface Cluster extends AutoCloseable {
   /** This node is working on an operator's bulk load, and must not be called slow for that. */
   default void onBulkLoad() {}
 
+  /** Whether the cluster has a bucket for files, whatever this node's settings say. */
+  default boolean hasFilesBucket() {
+    return false;
+  }
+
   /** Whether a majority of the shard's replicas are known to have lost their data. */
   boolean mayHaveLostData(int shard);
 

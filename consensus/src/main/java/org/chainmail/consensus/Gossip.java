@@ -98,6 +98,7 @@ final class Gossip {
             .setFull(spareBytes == 0)
             .setSpareMib(spareBytes >> 20)
             .setWarmingUp(exertion.explainsDelay(System.nanoTime()))
+            .putAllBuckets(reports.ownBuckets())
             .setFilesProblem(listener.filesProblem().orElse(""))
             .setCutOff(listener.whyCutOff().orElse(""))
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))

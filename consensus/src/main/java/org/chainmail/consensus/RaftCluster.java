@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.chainmail.bucket.BucketUse;
+import org.chainmail.bucket.Tenants;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.backup.BackupPlan;
@@ -26,6 +28,7 @@ import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.placement.MapTenants;
 import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.Slowness;
 import org.chainmail.consensus.replica.OutsideRecord;
@@ -114,6 +117,19 @@ public final class RaftCluster implements Cluster {
                     Groups.stores(spec),
                     spec.getZone()))
         .toList();
+  }
+
+  @Override
+  public boolean hasFilesBucket() {
+    return map().containsBuckets(BucketUse.FILES.setting());
+  }
+
+  /** As they are now. */
+  public Tenants tenants(BucketUse use) {
+    ClusterNode started = node;
+    return started == null
+        ? new MapTenants(use, self(), ClusterMap.getDefaultInstance(), new NodeReports())
+        : new MapTenants(use, self(), map(), started.services().reports());
   }
 
   @Override

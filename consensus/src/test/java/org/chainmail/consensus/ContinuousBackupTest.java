@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.consensus.TestCluster.await;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -23,14 +25,18 @@ import java.util.stream.Stream;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.consensus.admin.BackupReport;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.backup.BackupPlan;
 import org.chainmail.consensus.backup.ShardRestore;
 import org.chainmail.consensus.backup.StoredBackup;
 import org.chainmail.consensus.backup.StoredBackup.Choice;
+import org.chainmail.consensus.backup.Verdicts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ContinuousBackupTest {
   private static final int SMALL_LOG = 64 << 10;
   private static final Duration WEEK = Duration.ofDays(7);
+  private static final Choice LONGEST = new Choice(Long.MAX_VALUE, StoredBackup.Take.LONGEST);
 
   @TempDir Path folder;
   private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
@@ -64,7 +71,7 @@ class ContinuousBackupTest {
     for (int disaster = 0; disaster < 2; disaster++) {
       awaitBackup();
       loseEveryDisk();
-      restore(Choice.LONGEST);
+      restore(Choice.NONE);
       cluster.awaitAgreement(0, cluster.nodes, saved);
       assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
       commit(2);
@@ -80,7 +87,7 @@ class ContinuousBackupTest {
 
     await().until(() -> reports().anyMatch(it -> it.getProblem().equals("the bucket is down")));
     loseEveryDisk();
-    restore(Choice.LONGEST);
+    restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
   }
 
@@ -99,7 +106,7 @@ class ContinuousBackupTest {
     awaitBackup();
     await().until(() -> reports().allMatch(it -> it.getLagSeconds() == 0 && !it.getIncomplete()));
     loseEveryDisk();
-    restore(Choice.LONGEST);
+    restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
   }
 
@@ -111,11 +118,12 @@ class ContinuousBackupTest {
     loseEveryDisk();
     create();
     cluster.commit(0, "by mistake");
-    await().until(() -> shard(Choice.LONGEST).hasNewer());
+    await().until(() -> shard(Choice.NONE).verdict() == BackupVerdict.BRANCHED);
     loseEveryDisk();
 
-    assertThat(shard(new Choice(Long.MAX_VALUE, true)).lastIndex()).isLessThan(30);
-    restore(Choice.LONGEST);
+    assertThat(shard(new Choice(Long.MAX_VALUE, StoredBackup.Take.NEWEST)).lastIndex())
+        .isLessThan(30);
+    restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
     assertThat(cluster.anyUp().commands(0)).doesNotContain("by mistake");
   }
@@ -131,7 +139,7 @@ class ContinuousBackupTest {
     awaitBackup();
     loseEveryDisk();
 
-    restore(new Choice(moment, false));
+    restore(new Choice(moment, StoredBackup.Take.ONLY));
     cluster.awaitAgreement(0, cluster.nodes, saved.subList(0, 3));
     assertThat(cluster.anyUp().commands(0)).doesNotContainAnyElementsOf(saved.subList(3, 6));
   }
@@ -153,7 +161,7 @@ class ContinuousBackupTest {
     }
     awaitBackup();
     loseEveryDisk();
-    restore(Choice.LONGEST);
+    restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
   }
 
@@ -168,12 +176,12 @@ class ContinuousBackupTest {
       content[content.length / 2] ^= 1;
       bucket.put(piece.key(), content);
     }
-    assertThatThrownBy(() -> shard(Choice.LONGEST).verify(_ -> {}))
+    assertThatThrownBy(() -> shard(Choice.NONE).verify(_ -> {}))
         .hasMessageContainingAll("shard-0/log/", "is damaged");
 
     TestNode emptied = cluster.nodes.getLast();
     emptied.wipe();
-    assertThatThrownBy(() -> restore(emptied, Choice.LONGEST)).hasMessageContaining("is damaged");
+    assertThatThrownBy(() -> restore(emptied, Choice.NONE)).hasMessageContaining("is damaged");
     assertThatThrownBy(emptied::start).hasMessageContaining("was cut short");
 
     for (Bucket.Item piece : bucket.list("shard-0/log/")) {
@@ -182,7 +190,7 @@ class ContinuousBackupTest {
     emptied.wipe();
     cluster.nodes.forEach(TestNode::start);
     awaitBackup();
-    shard(Choice.LONGEST).verify(_ -> {});
+    shard(Choice.NONE).verify(_ -> {});
   }
 
   @Test
@@ -191,10 +199,10 @@ class ContinuousBackupTest {
     commit(1);
     awaitBackup();
     TestNode node = cluster.nodes.getFirst();
-    assertThatThrownBy(() -> restore(node, Choice.LONGEST)).hasMessageContaining("is using");
+    assertThatThrownBy(() -> restore(node, Choice.NONE)).hasMessageContaining("is using");
 
     node.crash();
-    try (var restore = new NodeRestore(new StoredBackup(bucket, Choice.LONGEST), "n1", node.data)) {
+    try (var restore = new NodeRestore(new StoredBackup(bucket, Choice.NONE), "n1", node.data)) {
       assertThat(restore.shardsLacking()).isEmpty();
     }
   }
@@ -210,8 +218,108 @@ class ContinuousBackupTest {
       byte[] whole = Files.readAllBytes(directory);
       await()
           .ignoreExceptions()
-          .until(() -> Arrays.equals(new StoredBackup(bucket, Choice.LONGEST).directory(), whole));
+          .until(() -> Arrays.equals(new StoredBackup(bucket, LONGEST).directory(), whole));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void whatTheStatusCallsWholeRestoresThoughTheBucketIsMovedEmptiedSwappedAndRobbed(int seed)
+      throws Throwable {
+    Random random = new Random(seed);
+    start(WEEK);
+    commit(2);
+    awaitBackup();
+    List<Executable> mishaps =
+        new ArrayList<>(
+            List.of(
+                () -> moveTheBackup(random),
+                () -> mountForAWhile(Files.createDirectory(folder.resolve("empty")), random),
+                () -> mountForAWhile(copyOfTheBucket(), random),
+                () -> losePiece(random)));
+    Collections.shuffle(mishaps, random);
+
+    for (Executable mishap : mishaps) {
+      mishap.execute();
+      commit(2);
+      long applied = cluster.leader(0).machines.get(0).appliedPosition();
+      await()
+          .until(() -> cluster.anyUp().status(), status -> isCalledWholeThrough(status, applied));
+      assertThat(shard(Choice.NONE).lastIndex()).isGreaterThanOrEqualTo(applied);
+      assertThat(shard(Choice.NONE).verdict()).isEqualTo(BackupVerdict.WHOLE);
+    }
+    loseEveryDisk();
+    restore(Choice.NONE);
+    cluster.awaitAgreement(0, cluster.nodes, saved);
+  }
+
+  private boolean isCalledWholeThrough(ClusterStatus status, long index) {
+    return Verdicts.of(status) == BackupVerdict.WHOLE
+        && status.getShards(0).getBackupMap().values().stream()
+            .allMatch(it -> it.getIndex() >= index && it.getProblem().isEmpty());
+  }
+
+  private void moveTheBackup(Random random) throws IOException {
+    bucket = new BucketAddress.InFolder(Files.createDirectory(folder.resolve("moved"))).open();
+    List<TestNode> order = new ArrayList<>(cluster.nodes);
+    Collections.shuffle(order, random);
+    for (TestNode node : order) {
+      useBucket(node, WEEK);
+      restartWhileStaffWrite(node, random);
+    }
+  }
+
+  private void mountForAWhile(Path other, Random random) throws IOException {
+    Path address = Path.of(bucket.toString());
+    Path away = Files.move(address, folder.resolve("away"));
+    Files.move(other, address);
+    restartWhileStaffWrite(cluster.nodes.get(random.nextInt(3)), random);
+    Files.move(address, other);
+    Files.move(away, address);
+  }
+
+  private Path copyOfTheBucket() throws IOException {
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    Bucket target = new BucketAddress.InFolder(copy).open();
+    for (String kind : List.of("", "runs/", "shard-0/log/")) {
+      for (Bucket.Item item : bucket.list(kind)) {
+        target.put(item.key(), bucket.get(item.key()).orElse(new byte[0]));
+      }
+    }
+    return copy;
+  }
+
+  /** Only a survey can find this, so the status may be wrong until the next. */
+  private void losePiece(Random random) throws IOException {
+    List<Bucket.Item> pieces = bucket.list("shard-0/log/");
+    bucket.delete(pieces.get(random.nextInt(pieces.size())).key());
+    restartWhileStaffWrite(cluster.nodes.get(random.nextInt(3)), random);
+  }
+
+  private void restartWhileStaffWrite(TestNode node, Random random) {
+    node.crash();
+    commit(random.nextInt(1, 12));
+    node.start();
+    cluster.awaitSettled();
+    commit(2);
+  }
+
+  @Test
+  void ofTwoHistoriesOfTheDirectoryOnlyTheOperatorChooses() throws IOException {
+    start(WEEK);
+    byte[] rehearsed = "a trial user".repeat(30).getBytes(StandardCharsets.UTF_8);
+    byte[] real = "a revocation".repeat(20).getBytes(StandardCharsets.UTF_8);
+    Choice newest = new Choice(Long.MAX_VALUE, StoredBackup.Take.NEWEST);
+    for (byte[] content : List.of(rehearsed, real)) {
+      Files.write(directory, content);
+      await()
+          .ignoreExceptions()
+          .until(() -> Arrays.equals(new StoredBackup(bucket, newest).directory(), content));
+    }
+
+    assertThatThrownBy(() -> new StoredBackup(bucket, Choice.NONE).directory())
+        .hasMessageContaining("two histories");
+    assertThat(new StoredBackup(bucket, LONGEST).directory()).isEqualTo(rehearsed);
   }
 
   private void start(Duration keep) throws IOException {
@@ -219,11 +327,15 @@ class ContinuousBackupTest {
     bucket = new BucketAddress.InFolder(Files.createDirectory(folder.resolve("bucket"))).open();
     directory = Files.write(folder.resolve("directory"), new byte[100]);
     for (int i = 0; i < 3; i++) {
-      TestNode node = cluster.newNode();
-      Bucket own = new FailingBucket(bucket, () -> cutOff.contains(node.name()));
-      node.backup = Optional.of(new BackupPlan(own, directory, keep, Duration.ofMillis(200)));
+      useBucket(cluster.newNode(), keep);
     }
     create();
+  }
+
+  private void useBucket(TestNode node, Duration keep) {
+    Bucket own = new FailingBucket(bucket, () -> cutOff.contains(node.name()));
+    node.backup =
+        Optional.of(new BackupPlan(own, "Larkspur", directory, keep, Duration.ofMillis(200)));
   }
 
   private void create() {
@@ -251,7 +363,7 @@ class ContinuousBackupTest {
 
   private void awaitBackup() {
     long applied = cluster.leader(0).machines.get(0).appliedPosition();
-    await().ignoreExceptions().until(() -> shard(Choice.LONGEST).lastIndex() >= applied);
+    await().ignoreExceptions().until(() -> shard(Choice.NONE).lastIndex() >= applied);
   }
 
   private ShardRestore shard(Choice choice) throws IOException {
@@ -279,6 +391,11 @@ class ContinuousBackupTest {
   }
 
   private record FailingBucket(Bucket bucket, BooleanSupplier isDown) implements Bucket {
+    @Override
+    public String toString() {
+      return bucket.toString();
+    }
+
     private Bucket ifUp() throws IOException {
       if (isDown.getAsBoolean()) {
         throw new IOException("the bucket is down");

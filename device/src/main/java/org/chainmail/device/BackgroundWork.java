@@ -259,6 +259,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
                 parts.conversations,
                 parts.requests,
                 parts.decrees,
+                parts.revocations,
                 parts.directory,
                 new HoldCourier(
                     parts.user(),

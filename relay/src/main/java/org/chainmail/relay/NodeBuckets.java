@@ -8,23 +8,19 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
-import org.chainmail.bucket.OwnedBucket;
+import org.chainmail.bucket.BucketUse;
+import org.chainmail.consensus.RaftCluster;
 import org.chainmail.consensus.backup.BackupPlan;
 import org.chainmail.frames.identity.TrustAnchor;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Limits;
 import org.chainmail.relay.files.FileBucket;
 import org.chainmail.wire.Settings;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The buckets that a node's settings name. A node starts even if they do not answer. */
 public final class NodeBuckets implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeBuckets.class);
-  private static final int TRIAL_EVERY_SECONDS = 5;
 
   /** The duration is how long they keep what only a restore could need. */
   public record Addresses(
@@ -41,62 +37,64 @@ public final class NodeBuckets implements AutoCloseable {
   }
 
   private final Duration keep;
-  private final Hash hospital;
+  private final String hospital;
   private final long floorBytes;
   private final Optional<Bucket> backup;
   private final Optional<Bucket> files;
-  private final ScheduledExecutorService trials =
+  private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("retry-files").factory());
+          Thread.ofPlatform().daemon().name("tend-files").factory());
 
   NodeBuckets(Addresses addresses, TrustAnchor anchor, long floorBytes) throws IOException {
     this.floorBytes = floorBytes;
     keep = addresses.keep;
-    hospital = anchor.id();
-    backup = open(addresses.backup, "backup");
-    files = open(addresses.files, "files");
+    hospital = anchor.id().toString();
+    backup = open(addresses.backup);
+    files = open(addresses.files);
   }
 
-  private Optional<Bucket> open(Optional<BucketAddress> address, String setting)
-      throws IOException {
+  private Optional<Bucket> open(Optional<BucketAddress> address) throws IOException {
     if (address.isEmpty()) {
       return Optional.empty();
     }
     // A folder on the node's own disk must stop growing well before messages would be refused.
-    Bucket plain = address.get().open(System.getenv(), LongMath.saturatedMultiply(floorBytes, 2));
-    OwnedBucket bucket = new OwnedBucket(plain, "Chainmail %s of %s".formatted(setting, hospital));
-    Thread.ofPlatform().daemon().name("try-" + setting).start(() -> tryOut(bucket, setting));
-    return Optional.of(bucket);
-  }
-
-  private static void tryOut(OwnedBucket bucket, String setting) {
-    try {
-      bucket.claim();
-      LOG.info("Using {} for '{}'", bucket, setting);
-    } catch (IOException e) {
-      LOG.error("The setting '{}' does not work yet: {}", setting, e.getMessage());
-    }
+    return Optional.of(
+        address.get().open(System.getenv(), LongMath.saturatedMultiply(floorBytes, 2)));
   }
 
   Optional<BackupPlan> backupPlan(Path directory) {
-    return backup.map(it -> new BackupPlan(it, directory, keep, BackupPlan.USUAL_INTERVAL));
+    return backup.map(
+        it -> new BackupPlan(it, hospital, directory, keep, BackupPlan.USUAL_INTERVAL));
   }
 
-  Optional<FileBucket> forFiles(String node, MeterRegistry meters) {
-    return files.map(bucket -> watched(new FileBucket(bucket, node, keep, meters)));
+  Optional<FileBucket> forFiles(RaftCluster cluster, MeterRegistry meters) {
+    Optional<FileBucket> opened =
+        files.map(
+            bucket ->
+                new FileBucket(
+                    bucket,
+                    hospital,
+                    cluster.self(),
+                    () -> cluster.tenants(BucketUse.FILES),
+                    keep,
+                    ThreadLocalRandom.current().nextLong(),
+                    meters));
+    opened.ifPresent(this::tend);
+    return opened;
   }
 
-  /** So that the cluster's status shows the end of an outage though nobody sends a file. */
-  private FileBucket watched(FileBucket bucket) {
+  private void tend(FileBucket bucket) {
     var _ =
-        trials.scheduleWithFixedDelay(
-            () -> bucket.mayTake(Limits.CHUNK_BYTES), 0, TRIAL_EVERY_SECONDS, TimeUnit.SECONDS);
-    return bucket;
+        tending.scheduleWithFixedDelay(
+            () -> bucket.tend(System.nanoTime()),
+            0,
+            FileBucket.TEND_EVERY.toNanos(),
+            TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void close() {
-    trials.shutdownNow();
+    tending.shutdownNow();
     backup.ifPresent(Bucket::close);
     files.ifPresent(Bucket::close);
   }

@@ -96,12 +96,13 @@ public final class RelayNode implements AutoCloseable {
     DataDisk disk = DataDisk.of(config.data(), config.minFreeBytes());
     NodeBuckets buckets = new NodeBuckets(config.buckets(), identity.anchor(), disk.floorBytes());
     parts.register(buckets::close);
-    Optional<FileBucket> files = buckets.forFiles(identity.name(), meters);
+
     RaftCluster cluster =
         new RaftCluster(clusterOptions(config, identity, outside, mirror, buckets), meters);
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
     ThreadScheduler scheduler = new ThreadScheduler();
     parts.register(scheduler::close);
+    Optional<FileBucket> files = buckets.forFiles(cluster, meters);
     ShardServices services =
         new ShardServices(
             cluster,

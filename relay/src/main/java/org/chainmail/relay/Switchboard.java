@@ -54,7 +54,7 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
       case PROBE -> shards.onProbe(node, shard, message.getProbe());
       case ECHO -> gateway.onEcho(shard, message.getEcho());
       case REPLY -> gateway.onReply(message, size);
-      case FILE_ANSWER -> gateway.onFileAnswer(node, message.getFileAnswer());
+      case FILE_ANSWER -> gateway.onFileAnswer(message.getFileAnswer());
       case FOLLOWING -> gateway.onFollowing(node, shard, message.getFollowing());
       case PUSHES -> gateway.onPushes(node, message, size);
       case NOT_LEADING -> gateway.onNotLeading(node, shard);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.chainmail.bucket.Bucket;
+import org.chainmail.bucket.OwnedBucket;
 
 /**
  * What a node backs up to, and for how long.
@@ -12,17 +13,22 @@ import org.chainmail.bucket.Bucket;
  * @param directory this node's copy of the authority's directory
  * @param interval how long committed entries gather before they are sent
  */
-public record BackupPlan(Bucket bucket, Path directory, Duration keep, Duration interval) {
+public record BackupPlan(
+    Bucket bucket, String hospital, Path directory, Duration keep, Duration interval) {
   public static final Duration USUAL_INTERVAL = Duration.ofSeconds(2);
 
   private static final String CLOCK_FOLDER = "clock/";
+
+  BackupPlan through(OwnedBucket owned) {
+    return new BackupPlan(owned, hospital, directory, keep, interval);
+  }
 
   /** How often everything is written anew, so that the older objects can expire. */
   Duration renewal() {
     return Comparators.min(Duration.ofDays(1), keep.dividedBy(4));
   }
 
-  /** How often the backup is searched for what it lacks. */
+  /** How often, at the least, the backup is searched for what it lacks. */
   Duration survey() {
     return Comparators.min(Duration.ofHours(1), renewal());
   }

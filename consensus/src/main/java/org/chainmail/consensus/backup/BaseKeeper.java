@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.chainmail.consensus.admin.BackupReport;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.format.PartList;
 import org.chainmail.consensus.backup.format.StoredBase;
 import org.chainmail.consensus.peer.Manifest;
@@ -39,14 +40,20 @@ final class BaseKeeper {
   /** Less log than this is replayed too soon to be worth a snapshot. */
   private static final long LEAST_LOG_BYTES = 1L << 30;
 
+  /** A small backup is searched often, and a large one takes no more of the time. */
+  private static final int RESTS_A_SURVEY = 500;
+
   private final BackupPlan plan;
   private final ShardArchive archive;
   private final Colleagues colleagues;
   private final LogShipper shipper;
   private final RateLimiter pace;
   private volatile boolean incomplete;
+  private volatile BackupVerdict verdict = BackupVerdict.UNCHECKED;
   private long dueNanos = System.nanoTime();
-  private int gapsSeen;
+  private volatile List<Colleagues.Spell> surveyed = List.of();
+  private List<Colleagues.Spell> noticed = List.of();
+  private long doubtedThrough;
 
   BaseKeeper(
       BackupPlan plan,
@@ -66,34 +73,55 @@ final class BaseKeeper {
     return incomplete;
   }
 
+  /** It lapses as soon as a gap could have come about. Never blocks. */
+  BackupVerdict verdict() {
+    return incomplete || colleagues.spells().equals(surveyed) ? verdict : BackupVerdict.UNCHECKED;
+  }
+
   /** May take hours. */
   void step(CommittedLog log, BooleanSupplier isStopped) throws IOException {
-    if (!colleagues.keepsSnapshots()) {
+    if (!colleagues.bucket().mayAdd() || !colleagues.keepsSnapshots()) {
       incomplete = false;
+      verdict = BackupVerdict.UNCHECKED;
       dueNanos = System.nanoTime();
       return;
     }
-    List<BackupReport> reports = colleagues.reports();
-    int gaps = reports.stream().mapToInt(BackupReport::getGaps).sum();
-    Position end = shipper.through();
-    if (end.getIndex() == 0 || (gaps == gapsSeen && System.nanoTime() - dueNanos < 0)) {
+    List<Colleagues.Spell> spells = colleagues.spells();
+    if (spells.equals(surveyed) && System.nanoTime() - dueNanos < 0) {
       return;
     }
+    if (!spells.equals(noticed)) {
+      noticed = spells;
+      doubtedThrough =
+          colleagues.reports().stream().mapToLong(BackupReport::getIndex).max().orElse(0);
+    }
+    Position end = shipper.through();
+    if (end.getIndex() == 0) {
+      return;
+    }
+    long startNanos = System.nanoTime();
     Catalogue all = archive.catalogue();
-    Optional<History> history = archive.usable(all).endingAt(end);
+    Survey survey = new Survey(all, archive.usable(all));
+    long restNanos =
+        Math.min(RESTS_A_SURVEY * (System.nanoTime() - startNanos), plan.survey().toNanos());
+    Optional<History> history = survey.usable().endingAt(end);
     incomplete = history.isEmpty();
+    // A gap may lie past what this replica has yet seen to be sent.
+    boolean isSettled = !incomplete && end.getIndex() >= doubtedThrough;
+    verdict =
+        incomplete
+            ? BackupVerdict.GAP
+            : isSettled ? survey.verdict(StoredBackup.Take.ONLY) : BackupVerdict.UNCHECKED;
+    surveyed = spells;
+    dueNanos = System.nanoTime();
     if (history.isPresent()) {
-      archive.expire(all, history.get(), plan.expiredBeforeMillis());
+      archive.expire(survey, history.get(), plan.expiredBeforeMillis());
     }
     if (history.isEmpty() || needsNewBase(history.get(), log.store().snapshots().manifest())) {
-      renew(log, all, isStopped);
+      renew(log, survey.usable(), isStopped);
     }
-    // A gap may lie past what this replica has yet seen to be sent.
-    if (!incomplete
-        && reports.stream().allMatch(it -> it.getGaps() == 0 || it.getIndex() <= end.getIndex())) {
-      gapsSeen = gaps;
-    }
-    dueNanos = System.nanoTime() + (incomplete ? plan.interval() : plan.survey()).toNanos();
+
+    dueNanos = System.nanoTime() + (isSettled ? restNanos : 0);
   }
 
   private boolean needsNewBase(History history, Manifest own) throws IOException {

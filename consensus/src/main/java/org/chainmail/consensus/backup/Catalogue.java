@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
@@ -52,6 +53,13 @@ final class Catalogue {
         bases.stream().filter(base -> base.atMillis() < millis).toList());
   }
 
+  /** Whether the shard's first entry was sent at that time or later. */
+  boolean beginsAfter(long millis) {
+    return pieces.stream()
+        .limit(1)
+        .anyMatch(first -> first.before().getIndex() == 0 && first.atMillis() >= millis);
+  }
+
   /** The ends that nothing follows. The one that was last written to comes first. */
   List<Position> tips() {
     Map<Long, Position> endOfTerm = new HashMap<>();
@@ -65,16 +73,23 @@ final class Catalogue {
         .toList();
   }
 
+  /** When an end was first sent. */
+  long sentAtMillis(Position end) {
+    return LongStream.concat(
+            pieces.stream().filter(it -> it.last().equals(end)).mapToLong(Piece::atMillis),
+            bases.stream().filter(it -> it.position().equals(end)).mapToLong(Base::atMillis))
+        .min()
+        .orElse(0);
+  }
+
   /** The longest that is whole. It is empty if none is. */
   History longest() {
+    return firstWhole(ends().sorted(LONGEST_FIRST).toList()).orElse(History.NONE);
+  }
+
+  Optional<History> firstWhole(List<Position> ends) {
     Set<Position> tried = new HashSet<>();
-    for (Position end : ends().sorted(LONGEST_FIRST).toList()) {
-      Optional<History> history = walkBack(end, tried);
-      if (history.isPresent()) {
-        return history.get();
-      }
-    }
-    return new History(Optional.empty(), List.of(), Positions.START);
+    return ends.stream().flatMap(end -> walkBack(end, tried).stream()).findFirst();
   }
 
   /** Empty if something before that entry is missing. */

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
+import org.chainmail.bucket.BucketUse;
+import org.chainmail.bucket.OwnedBucket;
 import org.chainmail.consensus.admin.BackupReport;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.ReplicaReport;
@@ -28,17 +31,31 @@ public final class ContinuousBackup implements AutoCloseable {
   private final DirectoryShipper directory;
   private final RateLimiter pace = RateLimiter.create(SNAPSHOT_BYTES_A_SECOND);
   private final Map<Integer, ReplicaBackup> shards = new ConcurrentHashMap<>();
+  private final OwnedBucket bucket;
+  private final Chore tending;
   private final Chore following;
   private final Chore sharing;
   private long sentMapVersion;
+  private long renewedInRun;
   private long renewAtNanos = System.nanoTime();
 
   public ContinuousBackup(BackupPlan plan, NodeServices services, Replicas replicas)
       throws IOException {
-    this.plan = plan;
+    bucket =
+        new OwnedBucket(
+            plan.bucket(),
+            BucketUse.BACKUP,
+            plan.hospital(),
+            services.self(),
+            plan.interval(),
+            ThreadLocalRandom.current().nextLong());
+    this.plan = plan.through(bucket);
     this.services = services;
     this.replicas = replicas;
-    directory = new DirectoryShipper(plan.bucket(), plan.directory());
+    directory = new DirectoryShipper(bucket, plan.directory());
+    tending =
+        new Chore(
+            "backup-bucket", plan.interval().dividedBy(OwnedBucket.TENDINGS_A_BEAT), this::tend);
     following = new Chore("backup-replicas", plan.interval().dividedBy(2), this::followReplicas);
     sharing = new Chore("backup-map", plan.interval().dividedBy(2), this::sendWhatAllShare);
   }
@@ -56,6 +73,7 @@ public final class ContinuousBackup implements AutoCloseable {
         "failing",
         "1 while this node cannot write to the backup",
         report -> report.getProblem().isEmpty() ? 0 : 1);
+    tending.start();
     following.start();
     sharing.start();
   }
@@ -80,7 +98,16 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private BackupReport reportOf(ReplicaBackup backup) {
     BackupReport.Builder report = backup.report();
-    return (report.getProblem().isEmpty() ? report.setProblem(sharing.problem()) : report).build();
+    String own = report.getProblem().isEmpty() ? sharing.problem() : report.getProblem();
+    return report.setProblem(bucket.problem().or(bucket::whyHung).orElse(own)).build();
+  }
+
+  private void tend() throws IOException {
+    bucket.tend(Colleagues.tenants(services), System.nanoTime());
+    Optional<String> problem = bucket.problem();
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
   }
 
   private void followReplicas() {
@@ -98,7 +125,7 @@ public final class ContinuousBackup implements AutoCloseable {
     running.ifPresent(old -> old.chores().forEach(Chore::stop));
     shards.remove(shard);
     if (store.isPresent()) {
-      Colleagues colleagues = new Colleagues(services, shard);
+      Colleagues colleagues = new Colleagues(services, bucket, shard);
       ReplicaBackup backup =
           new ReplicaBackup(plan, colleagues, store.get(), () -> replicas.committed(shard), pace);
       shards.put(shard, backup);
@@ -107,10 +134,11 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   private void sendWhatAllShare() throws IOException {
-    if (shards.isEmpty()) {
+    if (shards.isEmpty() || !bucket.mayAdd()) {
       return;
     }
-    boolean renews = System.nanoTime() - renewAtNanos >= 0;
+    long run = bucket.run();
+    boolean renews = run != renewedInRun || System.nanoTime() - renewAtNanos >= 0;
     long expiredBeforeMillis = renews ? plan.expiredBeforeMillis() : 0;
     Editions maps = Editions.ofMap(plan.bucket());
     ClusterMap map = services.map().get();
@@ -121,6 +149,7 @@ public final class ContinuousBackup implements AutoCloseable {
     if (renews) {
       directory.renew(expiredBeforeMillis);
       var _ = maps.expire(expiredBeforeMillis);
+      renewedInRun = run;
       renewAtNanos = System.nanoTime() + plan.renewal().toNanos();
     } else {
       directory.sendIfChanged();
@@ -131,7 +160,7 @@ public final class ContinuousBackup implements AutoCloseable {
   public void close() throws IOException {
     following.stop();
     following.awaitStopped();
-    List<Chore> chores = new ArrayList<>(List.of(sharing));
+    List<Chore> chores = new ArrayList<>(List.of(sharing, tending));
     shards.values().forEach(shard -> chores.addAll(shard.chores()));
     chores.forEach(Chore::stop);
     chores.forEach(Chore::awaitStopped);

@@ -3,6 +3,7 @@ package org.chainmail.consensus.backup;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.consensus.storage.Disk;
@@ -10,6 +11,10 @@ import org.chainmail.consensus.storage.Disk;
 /** A folder of the editions of one thing, each named by a number that grows, and by its time. */
 record Editions(Bucket bucket, String folder) {
   record Edition(String key, long number, long atMillis) {}
+
+  static final Comparator<Edition> BY_TIME = Comparator.comparingLong(Edition::atMillis);
+  static final Comparator<Edition> BY_NUMBER =
+      Comparator.comparingLong(Edition::number).thenComparing(BY_TIME);
 
   static Editions ofMap(Bucket bucket) {
     return new Editions(bucket, "map/");

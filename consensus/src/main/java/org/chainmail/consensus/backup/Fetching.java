@@ -19,6 +19,15 @@ final class Fetching {
     T get(N name) throws IOException;
   }
 
+  /** The bucket answered, and the object is missing or damaged. */
+  static final class BadObject extends IOException {
+    private static final long serialVersionUID = 1;
+
+    BadObject(String message) {
+      super(message);
+    }
+  }
+
   private Fetching() {}
 
   /** Reads ahead. Its failures are {@link UncheckedIOException}s. */
@@ -40,7 +49,7 @@ final class Fetching {
   static byte[] required(Bucket bucket, String key) throws IOException {
     return bucket
         .get(key)
-        .orElseThrow(() -> new IOException("%s lacks the object %s".formatted(bucket, key)));
+        .orElseThrow(() -> new BadObject("%s lacks the object %s".formatted(bucket, key)));
   }
 
   static <T> T message(Bucket bucket, String key, Parser<T> parser) throws IOException {
@@ -52,7 +61,7 @@ final class Fetching {
   }
 
   static IOException damaged(Bucket bucket, String key) {
-    return new IOException(
+    return new BadObject(
         "The object %s in %s is damaged. Delete it: running nodes then send it again, and a restore does without it"
             .formatted(key, bucket));
   }

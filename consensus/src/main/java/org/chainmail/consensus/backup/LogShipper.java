@@ -62,6 +62,9 @@ final class LogShipper {
       sampledIndex = log.lastIndex();
       unsent.add(new Sample(sampledIndex, System.nanoTime()));
     }
+    if (!colleagues.bucket().mayAdd()) {
+      return;
+    }
     for (BackupReport report : colleagues.reports()) {
       Position theirs = Positions.of(report.getTerm(), report.getIndex());
       if (theirs.getIndex() > through.getIndex() && log.holds(theirs)) {

@@ -17,6 +17,12 @@ record Piece(Position before, Position last, long atMillis, long bytes) {
     return Names.of(last.getIndex(), last.getTerm(), before.getIndex(), before.getTerm(), atMillis);
   }
 
+  /** Whether it has another entry at that index. */
+  boolean contradicts(Position entry) {
+    return entry.getTerm() != last.getTerm()
+        && holds(Positions.of(last.getTerm(), entry.getIndex()));
+  }
+
   boolean holds(Position entry) {
     return entry.getTerm() == last.getTerm()
         && entry.getIndex() > before.getIndex()

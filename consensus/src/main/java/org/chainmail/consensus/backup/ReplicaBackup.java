@@ -70,6 +70,7 @@ final class ReplicaBackup {
         .setGaps(gaps)
         .setLagSeconds((int) shipper.lag().toSeconds())
         .setIncomplete(keeper.isIncomplete())
+        .setVerdict(keeper.verdict())
         .setProblem(shipping.problem().isEmpty() ? keeping.problem() : shipping.problem());
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.consensus.backup.format.PartList;
 import org.chainmail.consensus.backup.format.StoredBase;
@@ -14,9 +15,13 @@ import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.CommittedLog;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.Positions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard's objects in a backup. */
 record ShardArchive(Bucket bucket, int shard) {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
+
   Parts parts() {
     return new Parts(bucket, folder("parts"));
   }
@@ -65,29 +70,41 @@ record ShardArchive(Bucket bucket, int shard) {
     return Fetching.message(bucket, key(base), StoredBase.parser());
   }
 
-  /** Without the bases that lack a part. */
+  /** Without the bases that are damaged, or lack a part. */
   Catalogue usable(Catalogue all) throws IOException {
     Set<String> present = parts().names();
     List<Base> whole = new ArrayList<>();
     for (Base base : all.bases()) {
-      if (get(base).getFilesMap().values().stream().allMatch(it -> Parts.areAmong(it, present))) {
-        whole.add(base);
+      try {
+        if (get(base).getFilesMap().values().stream().allMatch(it -> Parts.areAmong(it, present))) {
+          whole.add(base);
+        }
+      } catch (Fetching.BadObject e) {
+        LOG.warn("A snapshot cannot be used: {}", e.getMessage());
       }
     }
     return new Catalogue(all.pieces(), whole);
   }
 
-  /** Deletes what is older than a time, except what the shard's present history needs. */
-  void expire(Catalogue all, History present, long beforeMillis) throws IOException {
+  /**
+   * Deletes what is older than a time, except what is needed by the shard's present history, or by
+   * any other that was abandoned since.
+   */
+  void expire(Survey survey, History present, long beforeMillis) throws IOException {
+    Catalogue all = survey.all();
+    List<History> kept = new ArrayList<>(survey.abandonedSince(beforeMillis, present));
+    kept.add(present);
     List<PartList> used = new ArrayList<>();
     for (Base base : all.bases()) {
-      if (base.atMillis() < beforeMillis && !present.base().equals(Optional.of(base))) {
+      if (base.atMillis() < beforeMillis
+          && kept.stream().noneMatch(it -> it.base().equals(Optional.of(base)))) {
         bucket.delete(key(base));
-      } else {
+      } else if (survey.usable().bases().contains(base)) {
         used.addAll(get(base).getFilesMap().values());
       }
     }
-    Set<Piece> needed = Set.copyOf(present.pieces());
+    Set<Piece> needed =
+        kept.stream().flatMap(it -> it.pieces().stream()).collect(Collectors.toSet());
     for (Piece piece : all.pieces()) {
       if (piece.atMillis() < beforeMillis && !needed.contains(piece) && !present.precedes(piece)) {
         bucket.delete(key(piece));

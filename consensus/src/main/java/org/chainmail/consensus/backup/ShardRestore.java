@@ -11,9 +11,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.format.StoredBase;
 import org.chainmail.consensus.backup.format.StoredPiece;
-import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.peer.SnapshotFile;
 import org.chainmail.consensus.placement.Groups;
@@ -28,22 +28,24 @@ import org.chainmail.consensus.storage.SnapshotStore;
 public final class ShardRestore {
   private static final String DRAFT_SUFFIX = ".restoring";
 
+  public record Ending(long index, Instant writtenAt) {}
+
   private final ShardArchive archive;
   private final History history;
   private final StoredBase base;
-  private final List<Position> tips;
+  private final BackupVerdict verdict;
+  private final List<Ending> others;
 
   ShardRestore(ShardArchive archive, StoredBackup.Choice choice) throws IOException {
     this.archive = archive;
     Catalogue all = archive.catalogue().before(choice.beforeMillis());
-    Catalogue usable = archive.usable(all);
-    tips = all.tips();
-    history =
-        tips.stream()
-            .limit(choice.newest() ? 1 : 0)
-            .flatMap(tip -> usable.endingAt(tip).stream())
-            .findFirst()
-            .orElseGet(usable::longest);
+    Survey survey = new Survey(all, archive.usable(all));
+    history = survey.taken(choice.take());
+    verdict = survey.verdict(choice.take());
+    others =
+        survey.endsBeside(history).stream()
+            .map(end -> new Ending(end.getIndex(), Instant.ofEpochMilli(all.sentAtMillis(end))))
+            .toList();
     base =
         history.base().isPresent()
             ? archive.get(history.base().get())
@@ -68,16 +70,13 @@ public final class ShardRestore {
         + base.getManifest().getFilesList().stream().mapToLong(SnapshotFile::getSize).sum();
   }
 
-  /** Whether the backup holds entries further on, of another history or beyond a gap. */
-  public boolean hasLonger() {
-    return tips.stream().anyMatch(tip -> tip.getIndex() > lastIndex());
+  public BackupVerdict verdict() {
+    return verdict;
   }
 
-  /** Whether a shorter history was written later, by a shard that had begun again. */
-  public boolean hasNewer() {
-    return !tips.isEmpty()
-        && !tips.getFirst().equals(history.end())
-        && tips.getFirst().getIndex() <= lastIndex();
+  /** Where the entries end that are left out: of another history, or beyond a gap. */
+  public List<Ending> others() {
+    return others;
   }
 
   /** Reads all that a restore would, and checks each object's hash or checksum. */

@@ -1,64 +1,127 @@
 package org.chainmail.consensus.backup;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Comparator;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.chainmail.bucket.Bucket;
-import org.chainmail.consensus.backup.format.PartList;
+import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.peer.ClusterMap;
+import org.chainmail.consensus.placement.Groups;
 
 /** Reads a continuous backup, and changes nothing there. */
 public final class StoredBackup {
-  /**
-   * Which history to take.
-   *
-   * @param beforeMillis whatever was sent later is left out
-   * @param newest the one that was last written to. Otherwise it is the longest, since a node that
-   *     starts on an empty disk soon backs up an empty shard.
-   */
-  public record Choice(long beforeMillis, boolean newest) {
-    public static final Choice LONGEST = new Choice(Long.MAX_VALUE, false);
+  /** Which history to take, if there are several. */
+  public enum Take {
+    /**
+     * Nobody has chosen. Of a shard's it is the longest, since a node that starts on an empty disk
+     * soon backs up an empty shard.
+     */
+    ONLY,
+    LONGEST,
+    /** The one that was last written to. */
+    NEWEST
+  }
+
+  /** Whatever was sent at that time or later is left out. */
+  public record Choice(long beforeMillis, Take take) {
+    public static final Choice NONE = new Choice(Long.MAX_VALUE, Take.ONLY);
   }
 
   private final Bucket bucket;
   private final Choice choice;
   private final ClusterMap map;
+  private final Map<Integer, ShardRestore> shards = new HashMap<>();
 
   public StoredBackup(Bucket bucket, Choice choice) throws IOException {
     this.bucket = bucket;
     this.choice = choice;
     // Not an earlier map for an earlier time: the machines are those of today.
-    Comparator<Editions.Edition> byTime = Comparator.comparingLong(Editions.Edition::atMillis);
-    Editions.Edition edition =
-        Editions.ofMap(bucket).list().stream()
-            .max(
-                choice.newest
-                    ? byTime
-                    : Comparator.comparingLong(Editions.Edition::number).thenComparing(byTime))
-            .orElseThrow(() -> new IOException("There is no continuous backup in " + bucket));
-    map = Fetching.message(bucket, edition.key(), ClusterMap.parser());
+    List<Editions.Edition> editions = Editions.ofMap(bucket).list();
+    if (editions.isEmpty()) {
+      throw new IOException("There is no continuous backup in " + bucket);
+    }
+    Editions.Edition highest = Collections.max(editions, Editions.BY_NUMBER);
+    Editions.Edition newest = Collections.max(editions, Editions.BY_TIME);
+    map = read(choice.take == Take.NEWEST ? newest : highest);
+    if (choice.take == Take.ONLY
+        && newest.number() < highest.number()
+        && wentOnWithFewerShards(read(newest))) {
+      throw new TwoHistories("the cluster", highest, newest);
+    }
+  }
+
+  /** As the real cluster does after a rehearsal has added some. */
+  private boolean wentOnWithFewerShards(ClusterMap newest) throws IOException {
+    if (Groups.shardCount(newest) < Groups.shardCount(map)) {
+      for (int shard = 0; shard < Groups.shardCount(newest); shard++) {
+        if (!shard(shard).others().isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private ClusterMap read(Editions.Edition edition) throws IOException {
+    return Fetching.message(bucket, edition.key(), ClusterMap.parser());
+  }
+
+  /** The wrong one of them could undo a revocation, so only the operator may choose. */
+  public static final class TwoHistories extends IOException {
+    private static final long serialVersionUID = 1;
+
+    TwoHistories(String what, Editions.Edition longest, Editions.Edition other) {
+      super(
+          "The backup holds two histories of %s, as after a rehearsal or an earlier restore. The longer was written at %s, and the other at %s. Choose with --longest or --newest."
+              .formatted(
+                  what,
+                  Instant.ofEpochMilli(longest.atMillis()),
+                  Instant.ofEpochMilli(other.atMillis())));
+    }
   }
 
   public ClusterMap map() {
     return map;
   }
 
-  public ShardRestore shard(int shard) throws IOException {
-    return new ShardRestore(new ShardArchive(bucket, shard), choice);
+  /** Every node that asks gets the same. */
+  public synchronized ShardRestore shard(int shard) throws IOException {
+    ShardRestore found = shards.get(shard);
+    if (found == null) {
+      found = new ShardRestore(new ShardArchive(bucket, shard), choice);
+      shards.put(shard, found);
+    }
+    return found;
   }
 
-  /** Always the longest, since an older one would undo revocations. */
+  public List<ShardRestore> shards() throws IOException {
+    List<ShardRestore> all = new ArrayList<>();
+    for (int shard = 0; shard < Groups.shardCount(map); shard++) {
+      all.add(shard(shard));
+    }
+    return all;
+  }
+
+  /** A shard may be empty at the chosen time only because it was added later. */
+  public void requireReachBack() throws IOException {
+    for (ShardRestore shard : shards()) {
+      if (shard.verdict() == BackupVerdict.EMPTY
+          && (shard.shard() == 0
+              || !new ShardArchive(bucket, shard.shard())
+                  .catalogue()
+                  .beginsAfter(choice.beforeMillis))) {
+        throw new IOException(
+            "The backup holds nothing of shard %d from before %s, so nothing was restored. Choose a later time."
+                .formatted(shard.shard(), Instant.ofEpochMilli(choice.beforeMillis)));
+      }
+    }
+  }
+
   public byte[] directory() throws IOException {
-    Editions.Edition longest =
-        DirectoryShipper.editionsIn(bucket).list().stream()
-            .max(
-                Comparator.comparingLong(Editions.Edition::number)
-                    .thenComparingLong(Editions.Edition::atMillis))
-            .orElseThrow(() -> new IOException(bucket + " lacks the authority's directory"));
-    PartList parts = Fetching.message(bucket, longest.key(), PartList.parser());
-    ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    Fetching.inOrder(parts.getDigestsList(), DirectoryShipper.partsIn(bucket)::get)
-        .forEachRemaining(whole::writeBytes);
-    return whole.toByteArray();
+    return new StoredDirectory(bucket).read(choice);
   }
 }

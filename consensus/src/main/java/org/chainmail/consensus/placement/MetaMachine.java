@@ -62,7 +62,9 @@ public final class MetaMachine implements ShardMachine {
     if (leads() && lastEdit.isDone()) {
       downSinceNanos.keySet().removeIf(reports::isUp);
       var _ =
-          edit(map -> Planner.next(map, reports, node -> downFor(node, nowNanos)))
+          edit(map ->
+                  MapTenants.withProposals(
+                      Planner.next(map, reports, node -> downFor(node, nowNanos)), reports))
               .exceptionally(
                   failure -> {
                     log.info(

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.peer.BucketReport;
 import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.ReplicaReport;
 
@@ -15,6 +16,12 @@ import org.chainmail.consensus.peer.ReplicaReport;
 public final class NodeReports {
   private final Map<String, NodeReport> byNode = new ConcurrentHashMap<>();
   private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
+  private final Map<String, BucketReport> ownBuckets = new ConcurrentHashMap<>();
+
+  /** What this node is to report of its buckets, by setting. */
+  public Map<String, BucketReport> ownBuckets() {
+    return ownBuckets;
+  }
 
   public void put(String node, NodeReport report) {
     byNode.put(node, report);

@@ -9,7 +9,7 @@ import org.chainmail.consensus.peer.ProbeReply;
  * Tells a shard's log from that of one which was created again in its place. Each creation counts
  * its terms from a random start, far from any other and from 0, where earlier releases began.
  */
-final class Lineage {
+public final class Lineage {
   /** More elections than a shard holds between a backup and its restore. */
   private static final long MOST_ELECTIONS = 1L << 20;
 
@@ -22,6 +22,11 @@ final class Lineage {
 
   static long firstTerm() {
     return SPACING * ThreadLocalRandom.current().nextLong(1, END_OF_OPEN_TERMS / SPACING);
+  }
+
+  /** Whether one log could hold both, in this order. */
+  public static boolean mayFollow(Position earlier, Position later) {
+    return earlier.getTerm() <= later.getTerm() && !differs(earlier, later);
   }
 
   /** False if either log is empty, or ends with what a closed shard logged. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
@@ -14,6 +15,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.link.NotFound;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
@@ -92,8 +94,15 @@ public record Chunks(
         part,
         digest,
         rest.hasNext()
-            ? Callback.of(result::accept, _ -> get(rest.next(), rest, digest, result))
+            ? Callback.of(result::accept, why -> get(rest.next(), rest, digest, after(why, result)))
             : result);
+  }
+
+  /** A part that could not be asked may hold the chunk, whatever the others say. */
+  private static Callback<byte[]> after(ChainmailException failure, Callback<byte[]> result) {
+    return failure instanceof NotFound
+        ? result
+        : Callback.of(result::accept, _ -> result.fail(failure));
   }
 
   private void get(ConversationId id, Hash digest, Callback<byte[]> result) {

@@ -34,6 +34,8 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
               } else if (reply.getFailure().getFileStore()) {
                 result.fail(
                     "the hospital's storage for files is down or full. Messages without a file still go");
+              } else if (reply.getFailure().getReason() == Failure.Reason.NOT_FOUND) {
+                result.fail(new NotFound(refusal(frame, Failure.Reason.NOT_FOUND)));
               } else {
                 result.fail(refusal(frame, reply.getFailure().getReason()));
               }

@@ -3,18 +3,22 @@ package org.chainmail.device.restoring;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.chainmail.client.Item;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Countdown;
@@ -25,6 +29,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
@@ -41,6 +46,7 @@ final class LostEntries {
   private final ActiveConversations conversations;
   private final Requests requests;
   private final KnownDecrees decrees;
+  private final Revocations revocations;
   private final BiConsumer<ConversationState, List<StoredEntry>> onOffering;
   private final ListMultimap<ConversationId, Consumer<Boolean>> underWay =
       ArrayListMultimap.create();
@@ -49,10 +55,12 @@ final class LostEntries {
       ActiveConversations conversations,
       Requests requests,
       KnownDecrees decrees,
+      Revocations revocations,
       BiConsumer<ConversationState, List<StoredEntry>> onOffering) {
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
+    this.revocations = revocations;
     this.onOffering = onOffering;
   }
 
@@ -115,9 +123,17 @@ final class LostEntries {
     long last = page.getLast().index();
     List<Hash> path = Merkle.path(state.chain(receipt).tree(), last, receipt.head().index() + 1);
     Head previous = new Head(from - 1, page.getFirst().previous());
+    DeviceFrame.Builder frame =
+        showing(receipt, previous, Lists.transform(page, StoredEntry::entry), path);
+    if (revocations.level().isAtLeast(Level.THREE)) {
+      frame
+          .getShowReceiptBuilder()
+          .getLostBuilder()
+          .addAllChunks(citedByCorrections(id, from, last));
+    }
     requests.askInBackground(
         id.shard(),
-        showing(receipt, previous, Lists.transform(page, StoredEntry::entry), path),
+        frame,
         reply -> {
           if (reply.hasDone()) {
             giveBack(id, last + 1, through);
@@ -125,6 +141,19 @@ final class LostEntries {
             end(id, false);
           }
         });
+  }
+
+  /** A correction keeps its file, which the relay would otherwise erase with the first version. */
+  private List<ByteString> citedByCorrections(ConversationId id, long from, long through) {
+    return Item.messagesIn(conversations.get(id).timeline().stored(from, through).orElse(List.of()))
+        .stream()
+        .flatMap(message -> message.payload().flatMap(Content::in).stream())
+        .filter(content -> content.corrects().isPresent())
+        .flatMap(content -> content.file().stream())
+        .flatMap(file -> file.chunks().stream())
+        .distinct()
+        .map(Protos::bytes)
+        .toList();
   }
 
   /** The path leads from the last of the entries to the receipt's root. */

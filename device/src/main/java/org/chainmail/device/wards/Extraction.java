@@ -32,6 +32,7 @@ import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.link.NotFound;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
@@ -379,7 +380,7 @@ public final class Extraction implements Parts {
               fetchFile(chunks, got, then);
             },
             why -> {
-              if (requests.relay().isOnline()) {
+              if (why instanceof NotFound) {
                 missingFiles++;
                 then.accept(List.of());
               } else {

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedBucket;
@@ -78,6 +80,10 @@ class BucketFilesTest {
       return ends.getFirst();
     }
 
+    List<String> filesProblems() {
+      return relay.nodes().stream().flatMap(node -> node.filesProblem().stream()).toList();
+    }
+
     void eraseAll() {
       change(sister, new Control.Erase(summaryOn(sister, ward).head().index() + 1));
     }
@@ -115,10 +121,79 @@ class BucketFilesTest {
     }
 
     assertThat(it.relay.uploadsToTheBucket(it.ward.shard()))
-        .as("one for each gateway that the device used")
-        .isBetween(1L, (long) it.relay.addresses().size());
+        .as("at most one for each gateway that the device used")
+        .isLessThanOrEqualTo(it.relay.addresses().size());
     mend.run();
     assertThat(it.tryDownload(it.sendScan())).isEqualTo(SCAN);
+    assertThat(it.relay.uploadsToTheBucket(it.ward.shard())).isPositive();
+  }
+
+  @Test
+  void aLostObjectIsReportedThoughNobodyOpensItUntilItIsBack() {
+    Ward it = Ward.withBucket();
+    Attachment scan = it.sendScan();
+    it.upload();
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.filesProblems()).isEmpty();
+    String key =
+        it.bucket.chunks().keySet().stream()
+            .filter(name -> name.contains(scan.chunks().getFirst().toString()))
+            .findAny()
+            .orElseThrow();
+
+    byte[] lost = it.bucket.chunks().remove(key);
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.filesProblems()).singleElement().asString().contains(key);
+
+    it.bucket.chunks().put(key, lost);
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.filesProblems()).isEmpty();
+  }
+
+  @Test
+  void inARestoredWardAnOutageIsNotTakenForALostFile() {
+    Ward it = Ward.withBucket();
+    Attachment scan = it.sendScan();
+    it.restore(it.relay.backUp());
+    it.post(it.sister, Content.of("we go on"));
+    it.settle();
+    it.bucket.takeDown();
+
+    assertThat(it.tryDownload(scan)).asString().contains("storage for files is down");
+  }
+
+  @Test
+  void anExtractFailsInAnOutageRatherThanLeaveOutAFile() {
+    Ward it = Ward.withBucket();
+    it.sendScan();
+    it.bucket.takeDown();
+    Parts extract =
+        it.ask(it.nurse, device -> device.conversation(it.ward).extract(0, Long.MAX_VALUE));
+
+    Object end;
+    do {
+      end = it.<byte[]>endOf(it.nurse, (_, done) -> extract.next(done));
+    } while (end instanceof byte[] && !extract.isWhole());
+
+    assertThat(end).asString().contains("storage for files is down");
+  }
+
+  @Test
+  void aCorrectionThatWasHandedBackKeepsItsFileWhenTheFirstVersionIsErased() {
+    Ward it = Ward.withBucket();
+    Attachment scan = it.upload();
+    it.post(it.doctor, Content.of("the hip").with(scan));
+    Message first = it.messagesOn(it.doctor, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    it.post(it.doctor, Content.of("the LEFT hip").correcting(first));
+    it.restore(backup);
+    it.settle();
+
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
+        .isInstanceOf(Outcome.Saved.class);
+    it.outlastTheBackups();
+
+    assertThat(it.tryDownload(scan)).isEqualTo(SCAN);
   }
 
   @Test

@@ -7,28 +7,39 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.chainmail.bucket.Bucket;
+import org.chainmail.bucket.BucketUse;
+import org.chainmail.bucket.OwnedBucket;
+import org.chainmail.bucket.Tenants;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The bucket that holds files' chunks. Every call blocks. Thread-safe. */
 public final class FileBucket {
+  private static final Duration BEAT = Duration.ofSeconds(2);
+  public static final Duration TEND_EVERY = BEAT.dividedBy(OwnedBucket.TENDINGS_A_BEAT);
+
+  private static final int TENDINGS_A_TRIAL = 20;
   private static final Logger LOG = LoggerFactory.getLogger(FileBucket.class);
 
   private interface Call<T> {
     T make() throws IOException;
   }
 
-  private final Bucket bucket;
+  private final OwnedBucket bucket;
+  private final Supplier<Tenants> tenants;
   private final String self;
   private final Duration keep;
-  private final Set<String> sharers = ConcurrentHashMap.newKeySet();
+
   private final RateLimiter complaints = RateLimiter.create(0.1);
   private final Timer calls;
   private final Counter failures;
@@ -36,10 +47,25 @@ public final class FileBucket {
   private final Counter written;
   private final Semaphore trials = new Semaphore(1);
   private volatile Optional<String> problem = Optional.empty();
+  private volatile boolean hasWritten;
+  private final AtomicInteger tendings = new AtomicInteger();
+  private volatile Optional<String> lost = Optional.empty();
+  private volatile int lostAtTending;
 
-  /** The duration is how long an object outlasts its last use, for the sake of restores. */
-  public FileBucket(Bucket bucket, String self, Duration keep, MeterRegistry meters) {
-    this.bucket = bucket;
+  /**
+   * @param keep how long an object outlasts its last use, for the sake of restores
+   * @param random differs at each start
+   */
+  public FileBucket(
+      Bucket plain,
+      String hospital,
+      String self,
+      Supplier<Tenants> tenants,
+      Duration keep,
+      long random,
+      MeterRegistry meters) {
+    bucket = new OwnedBucket(plain, BucketUse.FILES, hospital, self, BEAT, random);
+    this.tenants = tenants;
     this.self = self;
     this.keep = keep;
     calls =
@@ -59,40 +85,68 @@ public final class FileBucket {
     return keep;
   }
 
-  /** Why a call has failed since the last write, if one has. It alone does not block. */
+  /** Why files fail here, if they do. It does not block. */
   public Optional<String> problem() {
-    return problem;
+    return bucket
+        .problem()
+        .or(() -> problem)
+        .or(bucket::whyHung)
+        .or(
+            () ->
+                lost.map(
+                    key ->
+                        "%s has lost the object %s. The log names any others"
+                            .formatted(bucket, key)));
   }
 
-  /** Leaves this node's mark, by which the others tell that they use the same bucket. */
-  public void announce() throws IOException {
-    if (!sharers.contains(self)) {
-      put(markOf(self), new byte[1]);
-      sharers.add(self);
+  /** To be repeated while it holds, since the shard that knows may move. It does not block. */
+  public void stillLacks(String key) {
+    lostAtTending = tendings.get();
+    lost = Optional.of(key);
+  }
+
+  /** Lists the folders that they are in. */
+  public Set<String> lackingAmong(List<String> keys) throws IOException {
+    Set<String> lacking = new HashSet<>(keys);
+    for (String folder :
+        keys.stream().map(key -> key.substring(0, key.lastIndexOf('/') + 1)).distinct().toList()) {
+      call(() -> bucket.list(folder)).forEach(item -> lacking.remove(item.key()));
+    }
+    return lacking;
+  }
+
+  /** It does not block. */
+  public void reportMissing(String key) {
+    missing.increment();
+    LOG.error("{} lacks the object {}, or has altered it", bucket, key);
+  }
+
+  /** Until most nodes have the setting, files stay on their disks. It does not block. */
+  public boolean isInUse() {
+    return bucket.hasIdentity();
+  }
+
+  /** It does not block. */
+  public boolean mayDelete() {
+    return bucket.mayDelete();
+  }
+
+  /** One thread keeps calling it, so an outage and its end show though nobody sends a file. */
+  public void tend(long nowNanos) {
+    Optional<String> before = bucket.problem();
+    bucket.tend(tenants.get(), nowNanos);
+    if (tendings.get() - lostAtTending > TENDINGS_A_TRIAL) {
+      lost = Optional.empty();
+    }
+    if (tendings.incrementAndGet() % TENDINGS_A_TRIAL == 0
+        || !before.equals(bucket.problem())
+        || (bucket.mayAdd() && !hasWritten && problem.isEmpty())) {
+      var _ = mayTake(Limits.CHUNK_BYTES);
     }
   }
 
-  /** A chunk that is put where the other nodes do not look is lost. */
-  public void requireSharedWith(String node) throws IOException {
-    if (node.equals(self)) {
-      announce();
-    } else if (!sharers.contains(node)) {
-      var _ =
-          call(
-              () ->
-                  bucket
-                      .get(markOf(node))
-                      .orElseThrow(
-                          () ->
-                              new IOException(
-                                  "node %s has left no mark in %s, so it may keep files elsewhere"
-                                      .formatted(node, bucket))));
-      sharers.add(node);
-    }
-  }
-
-  private static String markOf(String node) {
-    return "nodes/" + node;
+  public boolean isSharedWith(String node) throws IOException {
+    return call(() -> bucket.isSharedWith(node, tenants.get()));
   }
 
   /**
@@ -100,16 +154,18 @@ public final class FileBucket {
    * against its user, whose allowance a long outage must not use up.
    */
   public boolean mayTake(int bytes) {
-    if (problem.isPresent() && trials.tryAcquire()) {
+    if ((problem.isPresent() || bucket.problem().isPresent() || (!hasWritten && bucket.mayAdd()))
+        && trials.tryAcquire()) {
       try {
-        put(markOf(self), new byte[bytes]);
+        put(OwnedBucket.fixedMarkOf(self), new byte[bytes]);
+        hasWritten = true;
       } catch (IOException _) {
         // It has been logged.
       } finally {
         trials.release();
       }
     }
-    return problem.isEmpty();
+    return problem.isEmpty() && bucket.mayAdd();
   }
 
   public void put(String key, byte[] chunk) throws IOException {
@@ -127,8 +183,7 @@ public final class FileBucket {
     Optional<byte[]> chunk =
         call(() -> bucket.get(key)).filter(data -> Hash.digest(data).equals(digest));
     if (chunk.isEmpty() && expected) {
-      missing.increment();
-      LOG.error("{} lacks the object {}, or has altered it", bucket, key);
+      reportMissing(key);
     }
     return chunk;
   }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.frames.Failures;
@@ -76,33 +75,18 @@ final class FileTransfers {
   private final Multiset<UserId> openByUser = ConcurrentHashMultiset.create();
   private final Map<Long, Transfer> awaitingLeader = new ConcurrentHashMap<>();
 
-  FileTransfers(
-      FileBucket bucket,
-      Scheduler scheduler,
-      ScheduledExecutorService timer,
-      MeterRegistry meters) {
+  FileTransfers(FileBucket bucket, Scheduler scheduler, MeterRegistry meters) {
+
     this.bucket = bucket;
     this.scheduler = scheduler;
     pace = new FilePace(scheduler.nanoTime());
     waits = Timings.queueWait(meters, "files");
     // An answer to this node's last run must not put one chunk in the place of another.
     tickets = new AtomicLong(scheduler.random().nextLong());
-    announce(timer);
   }
 
   Optional<String> problem() {
     return bucket.problem();
-  }
-
-  private void announce(ScheduledExecutorService timer) {
-    scheduler.spawn(
-        () -> {
-          try {
-            bucket.announce();
-          } catch (IOException _) {
-            var _ = timer.schedule(() -> announce(timer), 1, TimeUnit.SECONDS);
-          }
-        });
   }
 
   /**
@@ -178,6 +162,12 @@ final class FileTransfers {
     FileRequest.Builder request = FileRequest.newBuilder().setTicket(transfer.ticket);
     if (frame.hasPutChunk()) {
       ByteString data = frame.getPutChunk().getData();
+      if (!bucket.isInUse()) {
+        if (giveUp(transfer.ticket)) {
+          transfer.session.loop().execute(transfer.forwardWhole);
+        }
+        return;
+      }
       if (!bucket.mayTake(data.size())) {
         fail(transfer, Failures.ofFileStore());
         return;
@@ -206,14 +196,14 @@ final class FileTransfers {
   }
 
   /** Never blocks. */
-  void onAnswer(String leader, FileAnswer answer) {
+  void onAnswer(FileAnswer answer) {
     Transfer transfer = awaitingLeader.remove(answer.getTicket());
     if (transfer == null) {
       return;
     }
     if (answer.hasPlace()) {
       transfer.inBucketSinceNanos = OptionalLong.of(scheduler.nanoTime());
-      scheduler.spawn(() -> answer(transfer, carry(transfer, leader, answer.getPlace())));
+      scheduler.spawn(() -> answer(transfer, carry(transfer, answer.getPlace())));
       return;
     }
     end(transfer);
@@ -224,21 +214,19 @@ final class FileTransfers {
     }
   }
 
-  private RelayFrame carry(Transfer transfer, String leader, ChunkPlace place) {
+  private RelayFrame carry(Transfer transfer, ChunkPlace place) {
     DeviceFrame frame = transfer.frame;
     RelayFrame.Builder answer = RelayFrame.newBuilder().setRequest(frame.getRequest());
     try {
       if (frame.hasPutChunk()) {
-        bucket.requireSharedWith(leader);
+
         bucket.put(place.getKey(), frame.getPutChunk().getData().toByteArray());
         return answer.setDone(Done.getDefaultInstance()).build();
       }
       Optional<byte[]> chunk =
           bucket.get(
               place.getKey(), Protos.hash(frame.getGetChunk().getDigest()), place.getExpected());
-      if (chunk.isEmpty()) {
-        bucket.requireSharedWith(leader);
-      }
+
       return chunk
           .map(data -> answer.setChunk(Chunk.newBuilder().setData(Protos.bytes(data))))
           .orElseGet(

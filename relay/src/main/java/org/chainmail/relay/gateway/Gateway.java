@@ -106,7 +106,7 @@ public final class Gateway implements Gate {
     loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters);
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
-    files = bucket.map(it -> new FileTransfers(it, scheduler, threads, meters));
+    files = bucket.map(it -> new FileTransfers(it, scheduler, meters));
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
         new RequestRouter(
@@ -446,8 +446,8 @@ public final class Gateway implements Gate {
     loops.reply(reply, bytes);
   }
 
-  public void onFileAnswer(String leader, FileAnswer answer) {
-    files.ifPresent(transfers -> transfers.onAnswer(leader, answer));
+  public void onFileAnswer(FileAnswer answer) {
+    files.ifPresent(transfers -> transfers.onAnswer(answer));
   }
 
   public void onEcho(int shard, Probe probe) {
@@ -492,7 +492,9 @@ public final class Gateway implements Gate {
   }
 
   public Optional<String> filesProblem() {
-    return files.flatMap(FileTransfers::problem);
+    return files.isEmpty() && cluster.hasFilesBucket()
+        ? Optional.of("the cluster keeps them in a bucket, and this node has no setting 'files'")
+        : files.flatMap(FileTransfers::problem);
   }
 
   /** Present while it learns of no enrolment and no revocation. It serves all the same. */

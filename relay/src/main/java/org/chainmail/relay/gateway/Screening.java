@@ -118,8 +118,7 @@ final class Screening {
       throw new MalformedException("a run has no entries");
     }
     run.getWrapsList().forEach(Screening::wrap);
-    requireAtMost(run.getChunksCount(), Limits.RUN_ENTRIES * LISTED_HASHES, "a run's chunk count");
-    run.getChunksList().forEach(Protos::hash);
+    requireDigests(run);
     return Protos.entries(Protos.conversation(run.getConversation()), run.getEntriesList());
   }
 
@@ -165,6 +164,11 @@ final class Screening {
     return receipt.conversation().shard();
   }
 
+  private static void requireDigests(Append run) {
+    requireAtMost(run.getChunksCount(), Limits.RUN_ENTRIES * LISTED_HASHES, "a run's chunk count");
+    run.getChunksList().forEach(Protos::hash);
+  }
+
   private void requireAuthentic(Receipt receipt) {
     if (!receipt.isAuthentic(trust)) {
       throw new MalformedException("the receipt is not signed by a relay node");
@@ -173,7 +177,8 @@ final class Screening {
 
   private void requireCovered(Append lost, List<Hash> path, Receipt receipt) {
     requireAtMost(lost.getEntriesCount(), Limits.RUN_ENTRIES, "the number of entries in a run");
-    requireAtMost(lost.getWrapsCount() + lost.getChunksCount(), 0, "what lost entries carry");
+    requireAtMost(lost.getWrapsCount(), 0, "what lost entries carry");
+    requireDigests(lost);
     List<Entry> entries = entries(lost);
     Head head = Protos.headBefore(lost.getIndex(), lost.getPrevious());
     for (Entry entry : entries) {

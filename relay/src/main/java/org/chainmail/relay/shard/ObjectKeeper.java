@@ -35,6 +35,7 @@ final class ObjectKeeper {
   private final FileBucket bucket;
   private final ShardServices services;
   private final ObjectSweep sweep = new ObjectSweep();
+  private final ObjectAudit audit;
   private final Counter moved;
   private CompletableFuture<Void> batch = CompletableFuture.allOf();
   private int stepsToRest;
@@ -42,6 +43,7 @@ final class ObjectKeeper {
   ObjectKeeper(FileBucket bucket, ShardServices services) {
     this.bucket = bucket;
     this.services = services;
+    audit = new ObjectAudit(bucket, services.scheduler());
     moved =
         Counter.builder("chainmail.files.moved.bytes")
             .description("Bytes of files moved from the nodes' disks to the bucket")
@@ -49,11 +51,12 @@ final class ObjectKeeper {
   }
 
   void step(ChainStore store, Sequencer log) {
+    audit.step(store);
     if (!batch.isDone() || --stepsToRest > 0) {
       return;
     }
     List<CompletableFuture<Void>> work = new ArrayList<>();
-    if (!batch.isCompletedExceptionally() && services.usesBucket()) {
+    if (!batch.isCompletedExceptionally() && services.usesBucket() && bucket.mayDelete()) {
       long releasedBefore = services.earliestMillis() - bucket.keep().toMillis();
       sweep.releases(store, services.latestMillis()).forEach(it -> work.add(commit(log, it)));
       ObjectSweep.deletions(store, releasedBefore).forEach(it -> work.add(delete(it, store, log)));
@@ -87,7 +90,9 @@ final class ObjectKeeper {
   /** The replicas are about to delete theirs, so it must be readable, and by every node. */
   private void copy(ObjectSweep.Found chunk, String key) throws IOException {
     for (Cluster.Member member : services.cluster().members()) {
-      bucket.requireSharedWith(member.node());
+      if (!bucket.isSharedWith(member.node())) {
+        throw new IOException(member.node() + " has not been seen to use the bucket");
+      }
     }
     bucket.put(key, chunk.value());
     if (bucket.get(key, chunk.digest(), true).isEmpty()) {

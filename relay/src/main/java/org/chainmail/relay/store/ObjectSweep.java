@@ -21,6 +21,7 @@ import org.chainmail.relay.command.ObjectStep;
  */
 public final class ObjectSweep {
   private static final int STEP_RECORDS = 32;
+  private static final int STEP_CITATIONS = 256;
 
   /** A record that is kept under a conversation and a chunk's digest. */
   public record Found(ConversationId conversation, Hash digest, byte[] value) {}
@@ -29,12 +30,25 @@ public final class ObjectSweep {
 
   /** Chunks that are still on the replicas' own disks. */
   public List<Found> localChunks(ChainStore store) {
-    return next(store, Table.CHUNK);
+    return next(store, Table.CHUNK, STEP_RECORDS);
+  }
+
+  /** The next few objects on which messages depend. */
+  public List<ChunkObject> citedObjects(ChainStore store) {
+    return next(store, Table.CITED_CHUNK, STEP_CITATIONS).stream()
+        .filter(it -> store.objects().holds(it.conversation, it.digest))
+        .filter(it -> store.chunks().chunk(it.conversation, it.digest).isEmpty())
+        .map(it -> store.objects().of(it.conversation, it.digest))
+        .toList();
+  }
+
+  public boolean isAmidCitations() {
+    return resumeAt.containsKey(Table.CITED_CHUNK);
   }
 
   public List<ObjectStep> releases(ChainStore store, long nowMillis) {
     Map<ConversationId, List<Hash>> unwanted = new LinkedHashMap<>();
-    for (Found each : next(store, Table.UNWANTED_OBJECT)) {
+    for (Found each : next(store, Table.UNWANTED_OBJECT, STEP_RECORDS)) {
       unwanted.computeIfAbsent(each.conversation, _ -> new ArrayList<>()).add(each.digest);
     }
     ObjectStep.Builder step =
@@ -73,7 +87,7 @@ public final class ObjectSweep {
         .toList();
   }
 
-  private List<Found> next(ChainStore store, Table table) {
+  private List<Found> next(ChainStore store, Table table, int most) {
     byte[] all = table.key().toBytes();
     byte[] start = Objects.requireNonNullElse(resumeAt.remove(table), all);
     List<Found> found = new ArrayList<>();
@@ -84,11 +98,11 @@ public final class ObjectSweep {
             all,
             start,
             (key, value) -> {
-              if (found.size() == STEP_RECORDS) {
+              if (found.size() == most) {
                 resumeAt.put(table, key);
                 return false;
               }
-              Hash digest = Hash.of(Arrays.copyOfRange(key, 1 + Hash.BYTES, key.length));
+              Hash digest = Hash.of(Arrays.copyOfRange(key, key.length - Hash.BYTES, key.length));
               return found.add(new Found(store.conversationAt(key, 1), digest, value));
             });
     return found;

@@ -229,6 +229,7 @@ public final class Transaction {
             .setIndex(head.index() + 1)
             .setPrevious(Protos.bytes(head.hash()))
             .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
+            .addAllChunks(store.level().isAtLeast(Level.THREE) ? lost.getChunksList() : List.of())
             .build();
     JudgedRun fitting =
         chain.endsAt(head)

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.chainmail.bucket.Tenants;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -49,6 +50,7 @@ public final class SimulatedNode implements Program {
   private @Nullable ClusterMember cluster;
   private Supplier<CompletableFuture<Void>> drain = CompletableFuture::new;
   private int fullQueues;
+  private Optional<FileBucket> files = Optional.empty();
   private int fullDisks;
   private int slowVerdicts;
 
@@ -70,8 +72,21 @@ public final class SimulatedNode implements Program {
     Scheduler scheduler = new SimulatedScheduler(process, () -> fullQueues > 0);
     SimulatedThreads loops = new SimulatedThreads(process, GATEWAY_THREADS);
     cluster = new ClusterMember(relay, process);
-    Optional<FileBucket> files =
-        relay.bucket().map(it -> new FileBucket(it, name(), SimulatedBucket.KEEP, meters));
+    Tenants tenants = relay.tenants().seenBy(cluster);
+    files =
+        relay
+            .bucket()
+            .map(
+                it ->
+                    new FileBucket(
+                        it,
+                        "Larkspur",
+                        name(),
+                        () -> tenants,
+                        SimulatedBucket.KEEP,
+                        scheduler.random().nextLong(),
+                        meters));
+    files.ifPresent(it -> keepTending(it, scheduler, scheduler.newWorker("tend-files")));
     Shards shards =
         new Shards(
             new ShardServices(
@@ -119,6 +134,15 @@ public final class SimulatedNode implements Program {
           heads.onRevocation();
         });
     relay.network().listen(process, _ -> loops.next(), gateway);
+  }
+
+  public Optional<String> filesProblem() {
+    return files.flatMap(FileBucket::problem);
+  }
+
+  private static void keepTending(FileBucket files, Scheduler scheduler, Scheduler.Worker worker) {
+    files.tend(scheduler.nanoTime());
+    worker.schedule(() -> keepTending(files, scheduler, worker), FileBucket.TEND_EVERY.toNanos());
   }
 
   /** As an operator would: its devices and shards move first. A mishap may forestall the rest. */

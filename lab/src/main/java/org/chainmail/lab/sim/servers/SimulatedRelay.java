@@ -25,6 +25,7 @@ public final class SimulatedRelay {
   private List<HostAndPort> witnesses = List.of();
   private final List<ShardLog> logs;
   private Optional<SimulatedBucket> bucket = Optional.empty();
+  private final SimulatedTenants tenants = new SimulatedTenants();
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   private SimulatedRelay(SimulatedAuthority authority, Network network, List<ShardLog> logs) {
@@ -104,6 +105,10 @@ public final class SimulatedRelay {
   public SimulatedBucket addBucket() {
     bucket = Optional.of(new SimulatedBucket());
     return bucket.get();
+  }
+
+  SimulatedTenants tenants() {
+    return tenants;
   }
 
   Optional<SimulatedBucket> bucket() {

@@ -1,0 +1,16 @@
+package org.chainmail.bucket;
+
+import com.google.common.base.Ascii;
+
+/** What a cluster keeps in a bucket. */
+public enum BucketUse {
+  /** The nodes can send all of it again, so a new address or an older copy is simply filled. */
+  BACKUP,
+  /** There is no other copy, so only the one bucket will do, at whatever address. */
+  FILES;
+
+  /** The setting that names the bucket. */
+  public String setting() {
+    return Ascii.toLowerCase(name());
+  }
+}

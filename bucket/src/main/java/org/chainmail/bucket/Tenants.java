@@ -1,0 +1,33 @@
+package org.chainmail.bucket;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The nodes that are to share a bucket, as one of them knows them. Never blocks. */
+public interface Tenants {
+  /**
+   * What a node says of its own bucket.
+   *
+   * @param run with the beat: the last mark that it left there
+   * @param proposal an identity that it has given the bucket, by the name to record it under
+   */
+  record Word(long run, long beat, Map<String, String> proposal) {}
+
+  /** The few nodes with whom all compare their buckets. None until the cluster is known. */
+  List<String> referees();
+
+  /** Whether every node hears from this one. */
+  boolean isHeardByAll();
+
+  /** Empty if the node is down, or has left no mark. */
+  Optional<Word> wordOf(String node);
+
+  /** Whether the node is up, and of release 0.5.0, which leaves a mark that never changes. */
+  boolean leavesFixedMark(String node);
+
+  /** The identity that the cluster has recorded. */
+  Optional<String> recorded(String name);
+
+  void tell(Word own);
+}

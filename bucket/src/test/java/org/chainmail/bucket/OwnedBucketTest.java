@@ -1,0 +1,194 @@
+package org.chainmail.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OwnedBucketTest {
+  private static final byte[] SCAN = {1, 2, 3};
+  private static final int A_WHILE = 60;
+
+  /** An address, at which any set of objects can be mounted. */
+  private static class Mount implements Bucket {
+    final String address;
+    TreeMap<String, byte[]> objects = new TreeMap<>();
+
+    Mount(String address) {
+      this.address = address;
+    }
+
+    Mount copyTo(String other) {
+      Mount copy = new Mount(other);
+      copy.objects.putAll(objects);
+      return copy;
+    }
+
+    @Override
+    public void put(String key, byte[] content) {
+      objects.put(key, content);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+      return Optional.ofNullable(objects.get(key));
+    }
+
+    @Override
+    public void delete(String key) {
+      objects.remove(key);
+    }
+
+    @Override
+    public void list(String folder, Bucket.Visitor visitor) throws IOException {
+      for (String key : objects.subMap(folder, folder + "~").keySet()) {
+        visitor.visit(new Bucket.Item(key, 0, 0));
+      }
+    }
+
+    @Override
+    public String toString() {
+      return address;
+    }
+  }
+
+  private final Mount share = new Mount("/mnt/share");
+
+  private Nodes hospital(BucketUse use) {
+    return new Nodes(use, "Larkspur").startAll(share).tend(A_WHILE);
+  }
+
+  @Test
+  void whateverWasCalledSavedIsInTheBucketThoughItIsSwappedEmptiedMovedAndRehearsedOn() {
+    int files = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      files += mistreat(seed);
+    }
+    assertThat(files).isGreaterThan(10_000);
+  }
+
+  private static int mistreat(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Mount real = new Mount("first");
+    Nodes nodes = new Nodes(BucketUse.FILES, "Larkspur").startAll(real);
+    List<String> saved = new ArrayList<>();
+    if (random.nextBoolean()) {
+      nodes.start("n1", new Mount("mistyped"));
+      sendSome(nodes, random, saved);
+      nodes.start("n1", real);
+    }
+    for (int step = 0; step < 8; step++) {
+      Mount older = real.copyTo("older");
+      nodes.tend(A_WHILE);
+      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> send(nodes.on(node), saved));
+      String one = Nodes.NAMES.get(random.nextInt(3));
+      TreeMap<String, byte[]> right = real.objects;
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          real.objects = new TreeMap<>();
+          sendSome(nodes, random, saved);
+          nodes.startAll(real);
+        }
+        case 1 -> real.objects = older.objects;
+        case 2 -> nodes.start(one, random.nextBoolean() ? older : new Mount("mistyped"));
+        case 3 -> {
+          Mount overlooked = real;
+          real = real.copyTo("moved " + step);
+          right = real.objects;
+          nodes.startAll(real).start(one, overlooked);
+        }
+        default -> rehearse(nodes, real, saved);
+      }
+      sendSome(nodes, random, saved);
+      real.objects = right;
+      nodes.start(one, real);
+      assertThat(right.keySet()).as("seed %d", seed).containsAll(saved);
+    }
+    return saved.size();
+  }
+
+  private static void rehearse(Nodes real, Mount bucket, List<String> saved) {
+    Nodes rehearsal = real.restoredCopy().startAll(bucket);
+    for (int time = 0; time < A_WHILE; time += 4) {
+      real.tend(4);
+      rehearsal.tend(4);
+      assertThatIOException().isThrownBy(() -> rehearsal.on("n1").delete(saved.getFirst()));
+    }
+  }
+
+  private static void sendSome(Nodes nodes, SplittableRandom random, List<String> saved) {
+    for (int file = 0; file < 8; file++) {
+      send(nodes.on(Nodes.NAMES.get(random.nextInt(3))), saved);
+      nodes.tend(random.nextInt(10));
+    }
+  }
+
+  private static boolean send(OwnedBucket bucket, List<String> saved) {
+    try {
+      bucket.put("shard-0/" + saved.size(), SCAN);
+      return saved.add("shard-0/" + saved.size());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void anUnmountedShareIsLeftEmptyAndNoFileIsCalledMissingFromIt() {
+    Nodes nodes = hospital(BucketUse.FILES);
+    share.objects = new TreeMap<>();
+
+    assertThatIOException().isThrownBy(() -> nodes.on("n1").get("scan"));
+    assertThat(nodes.tend(A_WHILE).on("n1").problem().orElseThrow()).contains("Mount its disk");
+    assertThat(share.objects).isEmpty();
+  }
+
+  @Test
+  void aBackupTakesANewAddressButNotAnEmptyFolderAtItsOwn() {
+    Nodes nodes = hospital(BucketUse.BACKUP);
+    share.objects = new TreeMap<>();
+    assertThat(nodes.startAll(share).tend(A_WHILE).on("n1").mayAdd()).isFalse();
+    assertThat(nodes.startAll(new Mount("new")).tend(A_WHILE).on("n1").mayAdd()).isTrue();
+  }
+
+  @Test
+  void aRehearsalNeverWritesTheBackupAndARealRestoreDoes() {
+    Nodes real = hospital(BucketUse.BACKUP);
+    Nodes rehearsal = real.restoredCopy().startAll(share);
+    for (int time = 0; time < 2 * A_WHILE; time++) {
+      if (time == A_WHILE) {
+        real.start("n1", share);
+      }
+      real.tend(1);
+      assertThat(rehearsal.tend(1).on("n1").mayAdd()).isFalse();
+    }
+    assertThat(real.on("n1").mayAdd()).isTrue();
+
+    assertThat(rehearsal.tend(A_WHILE).on("n1").problem().orElseThrow()).contains("another copy");
+    assertThat(real.restoredCopy().startAll(share).tend(A_WHILE).on("n1").mayAdd()).isTrue();
+  }
+
+  @Test
+  void aCallThatHangsFailsAndIsToldOfWhileItLasts() {
+    CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
+    Bucket hung =
+        new Mount("/mnt/hung") {
+          @Override
+          public Optional<byte[]> get(String key) {
+            return answer.join();
+          }
+        };
+    Bucket bucket = new TimedBucket(hung, Duration.ofMillis(10));
+
+    assertThatIOException().isThrownBy(() -> bucket.get("scan")).withMessageContaining("hangs");
+    assertThat(bucket.whyHung()).isPresent();
+    answer.complete(Optional.empty());
+  }
+}

@@ -1,0 +1,122 @@
+package org.chainmail.consensus.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.chainmail.bucket.BucketAddress;
+import org.chainmail.consensus.admin.BackupVerdict;
+import org.chainmail.consensus.backup.StoredBackup.Choice;
+import org.chainmail.consensus.backup.StoredBackup.Take;
+import org.chainmail.consensus.backup.format.StoredBase;
+import org.chainmail.consensus.backup.format.StoredPiece;
+import org.chainmail.consensus.peer.ClusterMap;
+import org.chainmail.consensus.peer.Placement;
+import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Disk;
+import org.chainmail.consensus.storage.Positions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SurveyTest {
+  private static final long TERM = 4L << 20;
+  private static final long RESTORED_TERM = 1L << 41;
+
+  private ShardArchive archive;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    archive = new ShardArchive(new BucketAddress.InFolder(folder).open(), 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Take.class)
+  void noChoiceHidesAGapOrAnEmptyBackup(Take take) throws IOException {
+    assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.EMPTY);
+    piece(0, 0, TERM, 5, 10);
+    assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.WHOLE);
+    piece(TERM, 7, TERM, 9, 30);
+
+    assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.GAP);
+    assertThat(survey().taken(take).end().getIndex()).isEqualTo(5);
+  }
+
+  @Test
+  void aSnapshotAfterAnOutageAndAnElectionIsNoSecondHistory() throws IOException {
+    piece(0, 0, TERM, 5, 10);
+    base(TERM + 1, 50, 20);
+    piece(TERM + 1, 50, TERM + 1, 55, 30);
+
+    assertThat(survey().verdict(Take.ONLY)).isEqualTo(BackupVerdict.WHOLE);
+  }
+
+  @Test
+  void anAbandonedHistoryIsKeptWholeUntilItsEndHasExpired() throws IOException {
+    base(TERM, 50, 10);
+    piece(TERM, 50, TERM, 55, 20);
+    piece(0, 0, RESTORED_TERM, 2, 40);
+    History present = survey().taken(Take.NEWEST);
+
+    archive.expire(survey(), present, 39);
+    assertThat(survey().verdict(Take.ONLY)).isEqualTo(BackupVerdict.BRANCHED);
+    assertThat(survey().taken(Take.ONLY).end().getIndex()).isEqualTo(55);
+
+    archive.expire(survey(), present, 41);
+    assertThat(survey().verdict(Take.ONLY)).isEqualTo(BackupVerdict.WHOLE);
+    assertThat(survey().all().bases()).isEmpty();
+  }
+
+  @Test
+  void aTimeBeforeTheOldestSnapshotIsRefused() throws IOException {
+    Editions.ofMap(archive.bucket()).put(1, mapOf(1));
+    base(TERM, 50, 10);
+
+    assertThatIOException()
+        .isThrownBy(new StoredBackup(archive.bucket(), new Choice(5, Take.ONLY))::requireReachBack)
+        .withMessageContaining("Choose a later time");
+  }
+
+  @Test
+  void aRehearsalWhileTheClusterWasStoppedIsNotRestoredUnasked() throws IOException {
+    piece(0, 0, TERM, 5, 10);
+    piece(TERM, 5, RESTORED_TERM, 6, 20);
+    archive.bucket().put("map/" + Names.of(1_000, 20), Disk.encode(mapOf(2)));
+    piece(TERM, 5, TERM + 1, 9, 30);
+    archive.bucket().put("map/" + Names.of(3, 30), Disk.encode(mapOf(1)));
+
+    assertThatIOException()
+        .isThrownBy(() -> new StoredBackup(archive.bucket(), Choice.NONE))
+        .withMessageContaining("two histories");
+    assertThat(new StoredBackup(archive.bucket(), new Choice(Long.MAX_VALUE, Take.NEWEST)).shards())
+        .map(ShardRestore::lastIndex)
+        .containsExactly(9L);
+  }
+
+  private static ClusterMap mapOf(int shards) {
+    ClusterMap.Builder map = ClusterMap.newBuilder();
+    IntStream.range(Groups.META, shards)
+        .forEach(it -> map.putGroups(it, Placement.getDefaultInstance()));
+    return map.build();
+  }
+
+  private Survey survey() throws IOException {
+    Catalogue all = archive.catalogue();
+    return new Survey(all, archive.usable(all));
+  }
+
+  private void piece(long termBefore, long before, long term, long last, long atMillis)
+      throws IOException {
+    archive.put(
+        new Piece(Positions.of(termBefore, before), Positions.of(term, last), atMillis, 0),
+        StoredPiece.getDefaultInstance());
+  }
+
+  private void base(long term, long index, long atMillis) throws IOException {
+    archive.put(new Base(Positions.of(term, index), atMillis), StoredBase.getDefaultInstance());
+  }
+}

@@ -1,0 +1,52 @@
+package org.chainmail.lab.sim.servers;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.bucket.Tenants;
+import org.chainmail.consensus.Cluster;
+
+/** Stands for the map and the reports by which nodes compare their buckets. */
+final class SimulatedTenants {
+  private final Map<String, Tenants.Word> words = new HashMap<>();
+  private final Map<String, String> identities = new HashMap<>();
+
+  Tenants seenBy(Cluster cluster) {
+    return new Tenants() {
+      @Override
+      public List<String> referees() {
+        return cluster.members().stream()
+            .filter(Cluster.Member::stores)
+            .map(Cluster.Member::node)
+            .toList();
+      }
+
+      @Override
+      public boolean isHeardByAll() {
+        return true;
+      }
+
+      @Override
+      public Optional<Tenants.Word> wordOf(String node) {
+        return Optional.ofNullable(words.get(node));
+      }
+
+      @Override
+      public boolean leavesFixedMark(String node) {
+        return false;
+      }
+
+      @Override
+      public Optional<String> recorded(String name) {
+        return Optional.ofNullable(identities.get(name));
+      }
+
+      @Override
+      public void tell(Tenants.Word own) {
+        words.put(cluster.self(), own);
+        own.proposal().forEach(identities::putIfAbsent);
+      }
+    };
+  }
+}

@@ -9,6 +9,8 @@
 **Fix.** At level 3 the leader lodges them with its panel before it shows them to anyone, as it does positions. Those witnesses sync them, and pass them on until an owner has stored them.
 A new leader repeats that for the entries that it has not seen shown, up to 4,096, which it finds in its log.
 
+The owner also keeps the receipt, and shows it only after a restore. At first it did not, and an independent check by a model found exports that called such a part whole.
+
 | Not chosen | Why |
 |---|---|
 | The leader waits for an owner | An owner can be seconds behind in a storm of reconnections, and all of the shard's output would wait with it |

@@ -284,7 +284,7 @@ final class ConversationStore implements AutoCloseable {
         && removals.stream().mapToLong(RosterProof::getSerializedSize).sum() < Limits.BODY_BYTES;
   }
 
-  /** Keeps the highest receipt that was held when its key was revoked. */
+  /** Keeps the highest receipt that a node lodged, or that was held when its key was revoked. */
   void setAside(Receipt receipt) {
     ConversationId conversation = receipt.conversation();
     if (setAsideOf(conversation)

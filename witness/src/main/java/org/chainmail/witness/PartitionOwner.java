@@ -372,6 +372,9 @@ final class PartitionOwner {
       Report report = Report.newBuilder().addRoster(proof.getEntry()).build();
       news = holdings.addRemovals(holdings.load(id), checkedRoster(report, receipt));
     }
+    if (news) {
+      store.setAside(receipt); // After a restore it shows that entries are missing.
+    }
     return news ? Optional.of(id) : Optional.empty();
   }
 

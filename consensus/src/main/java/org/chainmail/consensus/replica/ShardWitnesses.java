@@ -35,7 +35,7 @@ final class ShardWitnesses {
 
   /** The last that this replica has applied. A closed shard reuses no index, and so needs none. */
   Panel panel() {
-    return context.isClosed() ? Panel.getDefaultInstance() : context.store().state().getPanel();
+    return context.isClosed() ? WitnessRule.OF_A_CLOSED_SHARD : context.store().state().getPanel();
   }
 
   List<String> wantedMembers() {

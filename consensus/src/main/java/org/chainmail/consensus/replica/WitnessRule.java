@@ -12,6 +12,9 @@ import org.chainmail.consensus.storage.Positions;
 
 /** What keeps a shard that went back in time from giving an index out twice. It has no state. */
 public final class WitnessRule {
+  /** It reuses no index, so any one witness will do, even after a break. */
+  public static final Panel OF_A_CLOSED_SHARD = Panel.newBuilder().setIndex(Long.MAX_VALUE).build();
+
   private WitnessRule() {}
 
   /** Two of three, or one of two, so that either can lose a witness. */
@@ -42,7 +45,8 @@ public final class WitnessRule {
   public static boolean meetEveryReceipt(
       Set<String> heard, Panel panel, Collection<String> listed) {
     Set<String> unheard = Sets.difference(Set.copyOf(listed), heard);
-    return unheard.isEmpty()
+    return panel.equals(OF_A_CLOSED_SHARD)
+        || unheard.isEmpty()
         || !standBehind(unheard, panel.toBuilder().clearFormer().build(), listed);
   }
 

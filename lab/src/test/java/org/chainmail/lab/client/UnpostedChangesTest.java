@@ -75,6 +75,7 @@ class UnpostedChangesTest {
 
     saved(sister.conversation(ward.id()).send("not for the nurse"));
 
+    assertThat(Hospital.summary(sister, ward).status().missing()).isPresent();
     Conversation next =
         sister.conversation(Hospital.summary(sister, ward).successor().orElseThrow());
     assertThat(get(next.catchUp()).members())

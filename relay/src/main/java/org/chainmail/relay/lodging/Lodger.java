@@ -143,7 +143,8 @@ final class Lodger {
     if (!link.isHeard() || link.wasSent(revision)) {
       return;
     }
-    if (frame == null) {
+    // A new link may have told of a later word of this node, which an old frame would replace.
+    if (frame == null || !link.wasSent(1)) {
       Lodgement word = words.lodgementWith(Lists.transform(open, each -> each.request.words));
       frame = new LodgementFrame(Care.SYNC, Protos.bytes(word.signedBy(signer))).encode();
     }

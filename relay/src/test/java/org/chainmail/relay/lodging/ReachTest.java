@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.chainmail.consensus.peer.Panel;
+import org.chainmail.consensus.replica.WitnessRule;
 import org.junit.jupiter.api.Test;
 
 class ReachTest {
@@ -27,6 +28,12 @@ class ReachTest {
             reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L), false)
                 .hasHeardEnough(PANEL))
         .isTrue();
+  }
+
+  @Test
+  void aClosedShardNeedsNoThirdWitnessAfterABreak() {
+    assertThat(reach(THREE, TWO_NEAR, true).canLodge(Panel.getDefaultInstance())).isFalse();
+    assertThat(reach(THREE, TWO_NEAR, true).canLodge(WitnessRule.OF_A_CLOSED_SHARD)).isTrue();
   }
 
   @Test

@@ -126,6 +126,17 @@ class WitnessedPositionsTest {
   }
 
   @Test
+  void aResumedNodeDoesNotReplaceItsLaterWordWithTheLastThatItRemembers() throws Exception {
+    startWitness(0);
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, NEAR), ANY).join());
+
+    BlockingQueue<byte[]> heard = startWitness(1, word(self, CLUSTER, FAR));
+
+    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(0, FAR));
+  }
+
+  @Test
   void theShardsOfAnEarlierClusterAreKnownAndToldToTheWitnessesAgain() throws Exception {
     BlockingQueue<byte[]> heard = startWitness(0, word(self, ByteString.copyFromUtf8("old"), FAR));
     startWitness(1);

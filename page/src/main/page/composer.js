@@ -74,7 +74,9 @@ export class Composer {
 
   /** @param {Draft} draft */
   turnTo(draft) {
-    if (draft.writing.sent || draft.writing.aside) draft.change({ sent: undefined, problem: undefined, aside: undefined });
+    const { sent, aside, under } = draft.writing;
+    // Any change fixes its patient, which a draft that release 0.5.0 kept has yet to do.
+    if (sent || aside || (under === undefined && !isBlank(draft.writing))) draft.change({ sent: undefined, problem: undefined, aside: undefined });
     if (isCorrection(draft)) this.#correction = draft;
     else [this.#message, this.#correction] = [draft, undefined];
     redraw();
@@ -106,6 +108,11 @@ export class Composer {
    */
   async edit(draft, corrected) {
     const latest = corrected && (await api.conversation(corrected.conversation).latest(corrected.index));
+    const { cites } = draft.writing;
+    if (cites?.kind === "reply") {
+      const answered = await api.conversation(cites.conversation).excerpt(cites.index).catch(() => cites);
+      draft.change({ cites: { ...answered, kind: "reply" } });
+    }
     const { writing } = draft;
     const patient = patientOf(writing);
     if (latest?.withdrawn) {

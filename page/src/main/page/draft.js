@@ -25,7 +25,7 @@ const SLOW_MS = 200;
  * @property {Cited} [cites]
  * @property {Person[]} [mentions] Those chosen from the list, some of whom may have been deleted again.
  * @property {Patient | null} [patient] The user's own choice, which for a correction may be nobody.
- * @property {Patient} [under] The conversation's patient when it was begun.
+ * @property {Patient | null} [under] The conversation's patient when it was begun, or null if it had none.
  * @property {Pick<Latest, "text" | "urgent"> & Partial<Latest>} [original] What a correction began as.
  * @property {boolean} [dropsFile] Whether a correction withdraws the original's file.
  * @property {boolean} [aside] Whether the user turned from it, so that only they bring it back.
@@ -50,10 +50,14 @@ export function mentionedIn({ text, mentions = [], original }) {
   return mentions.filter(({ user, name }) => text.includes(`@${name}`) || unnamed.some((it) => it.user === user));
 }
 
+/** That of the version which stands. @param {Excerpt} [excerpt] */
+export const patientIn = (excerpt) => (excerpt?.withdrawn ? undefined : (excerpt?.current ?? excerpt)?.patient);
+
 /** Whom it is about: this is what the box shows, and what is sent. @param {Writing} writing @param {Patient} [ofConversation] */
 export function patientOf({ patient, original, cites, under }, ofConversation) {
   if (patient !== undefined) return patient ?? undefined;
-  return original ? original.patient : ((cites?.current ?? cites)?.patient ?? under ?? ofConversation);
+  if (original) return original.patient;
+  return patientIn(cites) ?? (under === undefined ? ofConversation : (under ?? undefined));
 }
 
 /** @param {Patient} [one] @param {Patient} [other] */
@@ -243,6 +247,9 @@ export class Draft {
           index: cites.index,
           dropsFile,
           after: writing.original?.after,
+          keepsMentions: !writing.original?.mentions,
+          givesPatient: writing.patient === undefined,
+          patient: patientIn(cites),
         },
         ...seen,
       });
@@ -258,8 +265,8 @@ export class Draft {
 
   /** Words stay with the patient under whom they were begun, whatever becomes of the title. */
   #pinPatient() {
-    const now = state.conversations.get(newestPart(this.conversation))?.patient;
-    this.writing = { ...this.writing, under: isBlank(this.writing) ? undefined : (this.writing.under ?? now) };
+    const { under = state.conversations.get(newestPart(this.conversation))?.patient ?? null } = this.writing;
+    this.writing = { ...this.writing, under: isBlank(this.writing) ? undefined : under };
   }
 
   #toKeep() {

@@ -413,7 +413,14 @@ interface NewMessage extends Seen {
   strict?: boolean;
   mentions?: Person[];
   patient?: Patient;
-  cites?: { kind: CitationKind; conversation?: string; index: number; dropsFile?: boolean; after?: string[] };
+  cites?: { kind: CitationKind; conversation?: string; index: number; dropsFile?: boolean } & {
+    /** The versions on their way when a correction was begun. */
+    after?: string[];
+    keepsMentions?: boolean;
+    /** Whether a reply goes by the patient of the message that it answers, and who that was. */
+    givesPatient?: boolean;
+    patient?: Patient;
+  };
   /** Each goes in a message of its own, once its bytes have followed. */
   files?: PickedFile[];
   /** The key of the draft that it was. */

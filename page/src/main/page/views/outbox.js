@@ -160,6 +160,10 @@ async function edit(open, { id, text, urgent, patient, cites, file, awaitsFile }
   const dropsFile = !file || awaitsFile;
   draft.change({ text, urgent, strict, patient, mentions, dropsFile, cites: answered && { ...answered, kind: "reply" } });
   await open.composer.edit(draft, cites === "correction" ? { conversation, index } : undefined);
+  if (file && !awaitsFile && JSON.stringify(inheritedFile(draft.writing)) !== JSON.stringify(file)) {
+    draft.change({ dropsFile: true });
+    state.problem ||= `${file.name} is no longer attached. Attach it again.`;
+  }
   focusComposer();
   await draft.saveNow();
   await open.api.discard(id);

@@ -2,7 +2,7 @@
 
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { patientTag } from "../dialogs/patient.js";
-import { isSamePatient, patientOf } from "../draft.js";
+import { isSamePatient, patientIn, patientOf } from "../draft.js";
 import { html, nothing } from "../lit.js";
 import { iconButton } from "../parts.js";
 import { isMe } from "../state.js";
@@ -23,15 +23,24 @@ export function patientLine({ summary, composer: { draft } }) {
 /** @param {OpenConversation} open */
 export function patientCautions(open) {
   const { draft } = open.composer;
-  const { under, original, cites } = draft.writing;
+  const { patient: chosen, under, original, cites } = draft.writing;
   const patient = patientOf(draft.writing);
   const now = open.summary.patient;
-  if (patient && patient === under && !isSamePatient(under, now))
+  const goesByTitle = chosen === undefined && !original && !patientIn(cites);
+  if (goesByTitle && under !== undefined && !isSamePatient(patient, now))
     return html`<p class="extra caution" role="alert">
-      <span>This conversation is no longer about <bdi>${under.name}</bdi>, but your message still is.</span>
-      <button type="button" class="link" @click=${() => draft.change({ under: now })}>
+      ${
+        patient
+          ? html`<span>This conversation is no longer about <bdi>${patient.name}</bdi>, but your message still is.</span>`
+          : html`<span>This conversation has been given a patient since you began. Your message names nobody.</span>`
+      }
+      <button type="button" class="link" @click=${() => draft.change({ under: now ?? null })}>
         ${now ? html`Change it to <bdi>${now.name}</bdi>` : "Remove the patient"}
       </button>
+    </p>`;
+  if (goesByTitle && cites && now)
+    return html`<p class="extra caution" role="alert">
+      <span>The message that you answer names no patient. Check that it is about <bdi>${now.name}</bdi>.</span>
     </p>`;
   const others = original?.patient && cites && !isSamePatient(patient, original.patient) ? otherFiles(open, cites, original.patient) : [];
   if (others.length === 0) return nothing;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -21,7 +22,10 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Sight;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
@@ -112,8 +116,12 @@ final class SendCommand extends DeviceAction {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
     SendOptions chosen = options();
+    // These catch up before they are queued, and must not go by a title that the user has not seen.
+    boolean goesByTitle = (urgent || reply != null) && correct == null && about.patient().isEmpty();
+    List<Summary> stored = goesByTitle ? device.conversations().join() : List.of();
     Conversation named = findNamed(device);
-    Conversation conversation = Successors.onFrom(device, named).getLast();
+    Conversation conversation =
+        aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());
     SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
@@ -169,6 +177,15 @@ final class SendCommand extends DeviceAction {
             .exceptionally(_ -> false);
     boolean _ = finishes(takenIn, shared == null ? Comparators.min(patience, BRIEFLY) : patience);
     return printed.sight();
+  }
+
+  private static Conversation aboutItsPatientIn(List<Summary> stored, Conversation conversation) {
+    return stored.stream()
+        .filter(it -> it.id().equals(conversation.id()))
+        .flatMap(it -> Patient.inTitle(it.title()).stream())
+        .findAny()
+        .map(it -> conversation.requiring(new Condition.About(Optional.of(it))))
+        .orElse(conversation);
   }
 
   private Conversation findNamed(Device device) throws Exception {

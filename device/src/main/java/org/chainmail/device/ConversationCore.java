@@ -153,7 +153,8 @@ public final class ConversationCore {
     return aboutItsTitle(payload, options)
         .map(
             about ->
-                requiring(about).post(implied.naming(about.patient(), payload), options, watcher))
+                requiring(about)
+                    .post(implied.namingUnlessReply(about.patient(), payload), options, watcher))
         .orElseGet(() -> post(payload, options, watcher));
   }
 

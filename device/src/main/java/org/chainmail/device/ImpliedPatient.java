@@ -39,6 +39,13 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         .flatMap(Content::patient);
   }
 
+  /** A question that names nobody may have been asked under an earlier title. */
+  Payload namingUnlessReply(Optional<Patient> ofTitle, Payload payload) {
+    return ofTitle.isEmpty() || Content.citationIn(payload).isPresent()
+        ? payload
+        : naming(ofTitle, payload);
+  }
+
   /** Unless it names its own, or cannot. A repeat gets the patient that the first one got. */
   Payload naming(Optional<Patient> implied, Payload payload) {
     if (implied.isEmpty() || parts.revocations.level().isBelow(Level.TWO)) {

@@ -35,6 +35,7 @@ final class AsWritten {
                     new Condition.Stands(placeOf(base, conversation), base.hash(), alsoSeen)));
     // The page names whichever patient stood above the box, once messages can name one.
     if (content.corrects().isEmpty()
+        && !content.isRemark()
         && content.patient().isEmpty()
         && session.device().level().isAtLeast(Level.TWO)) {
       conditions.add(new Condition.About(Optional.empty()));

@@ -3,6 +3,7 @@ package org.chainmail.page;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.protocol.ConversationId;
@@ -72,10 +74,14 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
         .latest(anyVersion, List.copyOf(unsentBeside(anyVersion).values()));
   }
 
-  /** The sends of its further versions that may yet land. */
+  /** The sends of its further versions that are expected to land. */
   List<SendId> onTheirWay(Message anyVersion) {
     List<Content> versions = latest(anyVersion).unsent();
     Map<SendId, Content> unsent = unsentBeside(anyVersion);
+    // The next version takes nothing from one that is being stopped, or whose fate is unknown.
+    session.device().conversation(anyVersion.conversation()).unsent().stream()
+        .filter(send -> send.stopping() || !send.outcome().equals(Outcome.PENDING))
+        .forEach(send -> unsent.remove(send.id()));
     return unsent.keySet().stream().filter(id -> versions.contains(unsent.get(id))).toList();
   }
 
@@ -108,6 +114,15 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
         || !after.containsAll(unsent)
         || !after.stream().allMatch(isSaved.or(unsent::contains))) {
       throw new Problem(409, Outboxes.inPlainWords(Refusal.CORRECTED_SINCE));
+    }
+  }
+
+  /** For a reply that took its patient from the message which it answers. */
+  void requireStillAbout(Message answered, Optional<Patient> patient) {
+    if (!latest(answered).standing().content().flatMap(Content::patient).equals(patient)) {
+      throw new Problem(
+          409,
+          "The message that this answers has been withdrawn, or given another patient. Read it again first.");
     }
   }
 

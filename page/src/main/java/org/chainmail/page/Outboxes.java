@@ -130,10 +130,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
         landed == null ? null : landed.index(),
         landed == null ? null : landed.part().toString(),
         content.cites().map(cited -> Shown.word(cited.kind())).orElse(null),
-        // The box cannot hold a file that has been saved, unless a correction only keeps it.
-        !content.text().isEmpty()
-            && (content.file().isEmpty()
-                || content.version().filter(it -> !it.choosesFile()).isPresent()));
+        !content.text().isEmpty());
   }
 
   private static String whyItWent(Refusal stop) {
@@ -149,7 +146,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
       case CORRECTED_SINCE ->
           "The message has been corrected or withdrawn since you began this. Read it again first.";
       case PATIENT_CHANGED ->
-          "The conversation's patient has changed since you wrote this. Check whom it is about.";
+          "It does not name the patient whom the conversation is now about. Edit it, and check whom it is about.";
       case CANCELLED -> "You cancelled it.";
       case EARLIER_SEND_VOIDED -> "The message before it was not sent either.";
       default -> "That is because " + reason.explanation() + ".";

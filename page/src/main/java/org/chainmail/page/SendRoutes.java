@@ -65,10 +65,11 @@ record SendRoutes(
             if (!unfinished.wasSent(idOf(message))) {
               citing.requireUnchanged(original, seenVersions(message));
             }
-            Content draft =
-                citing
-                    .written(conversation, content.correcting(original))
-                    .taggedOnly(message.patient(), mentions);
+            Content draft = citing.written(conversation, content.correcting(original));
+            // A draft that release 0.5.0 kept does not hold the mentions of its original.
+            draft =
+                draft.taggedOnly(
+                    message.patient(), cited.flag("keepsMentions") ? draft.mentioned() : mentions);
             boolean replacesFile = cited.flag("dropsFile") || !message.objects("files").isEmpty();
             post(conversation, message, replacesFile ? draft.withoutFile() : draft, call);
           });
@@ -88,6 +89,9 @@ record SendRoutes(
               conversation.acknowledge(original, call.untilQueued(call::done));
             }
           } else {
+            if (cited.flag("givesPatient") && !unfinished.wasSent(idOf(message))) {
+              citing.requireStillAbout(original, cited.patient());
+            }
             post(conversation, message, answer, call);
           }
         });
@@ -250,9 +254,13 @@ record SendRoutes(
                   asked.object("file").map(PickedFile::in).or(message::file),
                   options,
                   message.state())),
-          List.of());
+          uploads.versionsSeenBy(message.id()));
     } else {
-      sendNow(conversation, message.content(), options.withId(message.id().next()), List.of());
+      sendNow(
+          conversation,
+          message.content(),
+          options.withId(message.id().next()),
+          uploads.versionsSeenBy(message.id()));
       unfinished.remove(message);
     }
   }

@@ -24,6 +24,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.store.Recent;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.Callback;
@@ -47,6 +48,8 @@ final class Uploads implements DeviceListener {
   /** With no piece of any file for so long, the tab that had the rest has gone. */
   private static final Duration PIECE_PATIENCE = Duration.ofSeconds(15);
 
+  private static final int CORRECTIONS_KEPT = 256;
+
   private final Session session;
   private final Unfinished unfinished;
   private final Consumer<ConversationId> onProgress;
@@ -58,13 +61,15 @@ final class Uploads implements DeviceListener {
   /** Of each further file of a Send: the message with its words, until that is saved. */
   private final Map<SendId, SendId> awaitedWords = new HashMap<>();
 
+  /** Of each correction. Without it, as after a restart, one may be refused and must be edited. */
+  private final Map<SendId, List<SendId>> versionsSeen = new Recent<>(CORRECTIONS_KEPT);
+
   private long piecesHeard;
 
   /**
    * @param laterWords what the user has sent since, which does not wait for it
-   * @param seenVersions those on their way when it was written, if it is a correction
    */
-  private record Wait(long sinceMillis, Set<SendId> laterWords, List<SendId> seenVersions) {}
+  private record Wait(long sinceMillis, Set<SendId> laterWords) {}
 
   Uploads(Session session, Unfinished unfinished, Consumer<ConversationId> onProgress) {
     this.onProgress = onProgress;
@@ -80,10 +85,19 @@ final class Uploads implements DeviceListener {
       if (!message.equals(first) && !first.content().text().isEmpty()) {
         awaitedWords.put(message.id(), first.id());
       }
-      waits.put(message.id(), new Wait(nowMillis, new HashSet<>(), seenVersions));
+      waits.put(message.id(), new Wait(nowMillis, new HashSet<>()));
+      versionsSeen.put(message.id(), seenVersions);
       unfinished.put(message.in(new WaitingMessage.Moving()));
     }
     startNext(first.conversation());
+  }
+
+  /** Those on their way when it was written, each of which may also have been sent again. */
+  List<SendId> versionsSeenBy(SendId correction) {
+    return versionsSeen.getOrDefault(correction, List.of()).stream()
+        .flatMap(id -> Stream.of(id, id.next()))
+        .distinct()
+        .toList();
   }
 
   /** For files whose words have gone ahead, in a message of their own. */
@@ -292,7 +306,7 @@ final class Uploads implements DeviceListener {
       Content content = message.content().with(Objects.requireNonNull(saved));
       // A later version was refused unless it was written from this one.
       List<SendId> alsoSeen =
-          Stream.concat(wait.seenVersions.stream(), wait.laterWords.stream()).toList();
+          Stream.concat(versionsSeenBy(message.id()).stream(), wait.laterWords.stream()).toList();
       AsWritten.send(session, conversation, content, options, alsoSeen);
       long ageMillis = session.device().time().hospitalMillis() - wait.sinceMillis;
       conversation.backdate(message.id(), Duration.ofMillis(Math.max(0, ageMillis)));

@@ -100,6 +100,31 @@ class UploadsTest extends WritingTest {
   }
 
   @Test
+  void aCorrectionIsRefusedIfTheOneThatItWasWrittenFromIsBeingStopped() {
+    send(1, "10 mg", Map.of("files", List.of(chart)));
+    givePiece(chart, 0, 3);
+    nurse.hearNothing();
+    send(2, "5 mg", Map.of("cites", Map.of("kind", "correction", "index", 1, "dropsFile", true)));
+    nurse.post(at + "cancel", Map.of("send", id(2)));
+    Map<String, ?> second = Map.of("kind", "correction", "index", 1, "after", List.of(id(2)));
+
+    assertThat(send(3, "2 mg", Map.of("cites", second))).startsWith("409");
+  }
+
+  @Test
+  void aCorrectionCanBeSentAgainAfterTheOneThatItWasWrittenFrom() {
+    send(1, "10 mg", Map.of());
+    send(2, "5 mg", Map.of("cites", Map.of("kind", "correction", "index", 1)));
+    Map<String, ?> second = Map.of("kind", "correction", "index", 1, "after", List.of(id(2)));
+    send(3, "2 mg", Map.of("cites", second, "files", List.of(scan)));
+    nurse.post(at + "cancel", Map.of("send", id(3)));
+
+    sendAgain(id(3), Map.of("dropsFile", true));
+
+    assertThat(standing()).containsExactly("2 mg");
+  }
+
+  @Test
   void urgentWordsDoNotWaitForALargeFile() {
     Map<String, Object> film = file("film", SendRoutes.QUICK_FILE_BYTES + 1);
     send(1, "come now", Map.of("urgent", true, "files", List.of(film)));

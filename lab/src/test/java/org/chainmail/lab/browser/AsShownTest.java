@@ -3,6 +3,8 @@ package org.chainmail.lab.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
 import java.util.Optional;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.junit.jupiter.api.Test;
@@ -14,9 +16,13 @@ class AsShownTest extends WardTest {
 
   @Test
   void wordsStayWithThePatientUnderWhomTheyWereBegun() {
-    tab.open("Triage");
+    oscar.say(ward, "Any news?");
+    tab.open("Triage").composer().fill("Her potassium is 6.8");
     tagWard(JANE);
-    tab.composer().fill("Her potassium is 6.8");
+    tab.press("Change it to Jane Doe");
+    tab.actOn("Any news?", "Reply");
+    assertThat(tab.find(".composer .caution")).containsText("names no patient");
+    tab.press("Cancel the reply");
 
     tagWard(JOHN);
 
@@ -117,6 +123,21 @@ class AsShownTest extends WardTest {
 
     assertThat(tab.find(".composer .caution")).containsText("2.txt, 3.txt, 4.txt");
     tab.screenshot("other-files-keep-their-patient");
+  }
+
+  @Test
+  void aReplyIsStoppedIfItsQuestionHasBeenGivenAnotherPatient() {
+    oscar.say(ward, Content.of("How much KCl?").about(JANE));
+    tab.open("Triage").actOn("KCl", "Reply");
+    Message question =
+        Item.messagesIn(oscar.device().conversation(ward).from(1, 9).join()).getLast();
+    oscar.say(ward, Content.of("How much KCl?").about(JOHN).correcting(question));
+    assertThat(tab.find(".composer .quote")).containsText("John Roe");
+
+    tab.send("40 mmol");
+    tab.press("Edit");
+
+    assertThat(tab.find(".composer .patient")).containsText("John Roe");
   }
 
   private void tagWard(Patient patient) {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -96,7 +97,7 @@ final class TimedBucket implements Bucket {
     FutureTask<T> task = new FutureTask<>(call);
     threads.execute(task);
     try {
-      return Uninterruptibles.getUninterruptibly(task, patience);
+      return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task, patience));
     } catch (ExecutionException e) {
       Throwables.throwIfInstanceOf(task.exceptionNow(), IOException.class);
       Throwables.throwIfUnchecked(task.exceptionNow());

@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +21,8 @@ import org.chainmail.protocol.UserId;
  * One "follow" request: of a conversation, of a role, or of all that the user is or comes to be in.
  */
 final class PipeFollow {
+  private static final Duration QUIET_WAIT = Duration.ofSeconds(15);
+
   private final DeviceAction action;
   private final Device device;
   private final PipeOutput output;
@@ -26,6 +30,7 @@ final class PipeFollow {
   private final PipeRequest request;
   private final Map<ConversationId, Long> positions = new HashMap<>();
   private final Set<ConversationId> joined = ConcurrentHashMap.newKeySet();
+  private final Set<ConversationId> awaited = ConcurrentHashMap.newKeySet();
 
   PipeFollow(
       DeviceAction action,
@@ -87,6 +92,16 @@ final class PipeFollow {
   private void joinIfFirstPart(ConversationId id) {
     if (Successors.isFirst(device, id)) {
       join(id);
+    } else if (Successors.gapBefore(device, device.conversation(id)).isPresent()
+        && awaited.add(id)) {
+      Thread.startVirtualThread(() -> warnIfStillAwaited(device.conversation(id)));
+    }
+  }
+
+  private void warnIfStillAwaited(Conversation part) {
+    Uninterruptibles.sleepUninterruptibly(QUIET_WAIT);
+    if (!joined.contains(part.id()) && Successors.gapBefore(device, part).isPresent()) {
+      warn(part, "Its messages wait for the relay to supply the part from before a restore.");
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.chainmail.client.Message;
+import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,6 +66,11 @@ class RecordsAgreeTest {
       files.add(write("extract" + i, extract));
       assertThat(read).containsAllEntriesOf(audited(files.getLast(), anchor));
     }
+
+    ConversationId newest = messages.getLast().conversation();
+    Path tail = write("tail", ward.file(it -> it.conversation(newest).history().export(false)));
+    assertThat(audit(tail, anchor).getLast().get("lacks_earlier_part").asText())
+        .isEqualTo(ward.id.toString());
 
     assumeTrue(
         new File(PYTHON).canExecute() && python("-c", "import nacl, cryptography").waitFor() == 0);
@@ -115,7 +121,7 @@ class RecordsAgreeTest {
         .containsExactlyElementsOf(read.values());
   }
 
-  private static Map<String, Said> audited(Path file, Path anchor) throws IOException {
+  private static List<JsonNode> audit(Path file, Path anchor) throws IOException {
     Path saved = Path.of(file + "-files");
     StringWriter printed = new StringWriter();
     String[] command = {
@@ -123,9 +129,13 @@ class RecordsAgreeTest {
     };
     assertThat(Main.run(new PrintWriter(printed), new PrintWriter(new StringWriter()), command))
         .isEqualTo(Exit.DONE);
+    return JSON.readerFor(JsonNode.class).<JsonNode>readValues(printed.toString()).readAll();
+  }
+
+  private static Map<String, Said> audited(Path file, Path anchor) throws IOException {
+    Path saved = Path.of(file + "-files");
     Map<String, Said> all = new LinkedHashMap<>();
-    for (String line : printed.toString().lines().toList()) {
-      JsonNode row = JSON.readTree(line);
+    for (JsonNode row : audit(file, anchor)) {
       if (row.has("text")) {
         all.put(row.get("conversation").asText() + "#" + row.get("index"), saidIn(row));
       }

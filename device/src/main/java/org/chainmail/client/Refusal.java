@@ -20,7 +20,8 @@ public enum Refusal {
       "the members of a conversation with an on-call role follow its rota: add anyone else as an admin"),
   DEVICE_REVOKED("this device is revoked"),
   UNKNOWN_USER("it names a user who has no enrolled device, and is not on the staff list"),
-  TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),
+  TOO_MANY_MEMBERS(
+      "a conversation has " + Limits.MEMBERS + " members at most, with any records keeper"),
   FORKED("the conversation is frozen, because its history was forked"),
   RESTORED("the relay was restored from a backup meanwhile"),
   STARTED_TWICE("this conversation had just been started elsewhere, and goes on there"),

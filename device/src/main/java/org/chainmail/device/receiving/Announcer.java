@@ -1,6 +1,7 @@
 package org.chainmail.device.receiving;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
@@ -32,7 +33,7 @@ public final class Announcer {
     /** {@code begun} says whether listeners have heard of this part already. */
     boolean awaitsEarlierPart(boolean begun);
 
-    /** As listeners are told of it. */
+    /** No later than listeners are told of it. */
     void onMessage(Message message);
 
     /** Each item as listeners are told of it, and a message again if its key comes later. */
@@ -147,8 +148,10 @@ public final class Announcer {
       }
     }
     long shown = state.view().shown();
-    boolean isTelling = skipped == null && !waits && !wasHeld;
-    long through = pass(told + 1, state.view().head().index(), shown, isTelling);
+    // The device's own duties, such as calling a role's backup, wait for no earlier part.
+    Consumer<Item> taker =
+        skipped != null ? _ -> {} : waits || wasHeld ? this::heed : this::heedAndTell;
+    long through = pass(told + 1, state.view().head().index(), shown, taker);
     justVerified = List.of();
     state.listeners().setToldThrough(state.id(), through);
     if (through > shown) {
@@ -157,7 +160,7 @@ public final class Announcer {
       state.markChanged();
     }
     if (wasHeld && !waits) {
-      long reached = skipped == null ? pass(untold, through, through, true) : through;
+      long reached = skipped == null ? pass(untold, through, through, this::tell) : through;
       if (reached < through) {
         held.holdFrom(state.id(), reached + 1);
       } else {
@@ -166,7 +169,7 @@ public final class Announcer {
       }
     }
     if (skipped != null && !waits && skipped.areAtHand()) {
-      skipped.onToldThrough(pass(skipped.next(), through, -1, true));
+      skipped.onToldThrough(pass(skipped.next(), through, -1, this::heedAndTell));
       skipped = skipped.next() > through ? null : skipped;
     }
   }
@@ -176,7 +179,7 @@ public final class Announcer {
    *
    * @param released the last index that has already been let through without its key
    */
-  private long pass(long from, long last, long released, boolean telling) {
+  private long pass(long from, long last, long released, Consumer<Item> taker) {
     long through = Math.min(last, from + ENTRIES_PER_STEP - 1);
     if (through < from) {
       return from - 1;
@@ -188,11 +191,8 @@ public final class Announcer {
         return stored.index() - 1;
       }
       Item item = items.of(stored);
-      if (telling && item != null && item.index() <= state.view().standing().lastToAnnounce()) {
-        tell(item);
-        if (LockedMessages.isLocked(stored.entry(), state.view().keyring())) {
-          locked().addIfLocked(stored);
-        }
+      if (item != null && item.index() <= state.view().standing().lastToAnnounce()) {
+        taker.accept(item);
       }
     }
     items.saveArrivals();
@@ -200,12 +200,25 @@ public final class Announcer {
     return through;
   }
 
+  private void heedAndTell(Item item) {
+    heed(item);
+    tell(item);
+  }
+
+  private void heed(Item item) {
+    if (item instanceof Message message) {
+      events.onMessage(message);
+    }
+  }
+
   private void tell(Item item) {
     events.onTold(item);
     switch (item) {
       case Message message -> {
-        events.onMessage(message);
         state.listeners().tell(listener -> listener.onMessage(message));
+        if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+          state.entries(message.index(), message.index()).forEach(locked()::addIfLocked);
+        }
       }
       case MembershipChange change ->
           state.listeners().tell(listener -> listener.onMembershipChange(change));

@@ -14,6 +14,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -79,6 +80,35 @@ class KeeperDutiesTest extends DisasterWard {
     settle();
 
     assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.TOO_MANY_MEMBERS));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the keeper of a ward that was full")
+  void aWardThatWasFullBeforeItWasNamedGetsIt() {
+    site.authority().nameKeeper(Optional.empty(), false);
+    settle();
+    byte[] key = doctor.certificate().claims().encryptionKey();
+    List<UserId> others =
+        IntStream.range(1, Limits.MEMBERS)
+            .mapToObj(it -> site.authority().enrol("u" + it, key).certificate().subject())
+            .toList();
+    settle();
+    sister.run(it -> it.found(NewConversation.of("All", others), it.newSendId(), noted()));
+    settle();
+    site.authority().nameKeeper(Optional.of(keeper.user()), false);
+    world.runFor(Duration.ofMinutes(2));
+
+    View full =
+        sister.views().stream()
+            .filter(it -> it.access().members().size() > 4)
+            .findAny()
+            .orElseThrow();
+    if (!full.access().isMember(keeper.user())) {
+      assertThat(now(sister, DeviceCore::notices)).anyMatch(it -> it.text().contains("is full"));
+    }
+    assertThat(full.access().charter().keeper())
+        .as("the keeper of a ward that was full")
+        .isPresent();
   }
 
   private static void sendMany(DeviceCore core, ConversationId id, int count) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
@@ -16,6 +19,7 @@ import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class OneReaderTest {
   private final List<String> heard = new ArrayList<>();
   private final List<String> followed = new ArrayList<>();
+  private final Set<ConversationId> begunAt = new HashSet<>();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("readers", 16));
@@ -60,6 +65,32 @@ class OneReaderTest {
 
     assertThat(heard).isEqualTo(said);
     assertThat(followed).isEqualTo(said);
+    assertThat(begunAt).containsExactly(it.ward);
+  }
+
+  @Test
+  void aNewDeviceThatJoinsBothPartsAtCheckpointsKeepsTheOrder() {
+    RestorableWard it = new RestorableWard(1);
+    SimulatedWard.switchOff(it.doctor, it.nurse);
+    int half = 2 * Limits.CHECKPOINT_INTERVAL + 100;
+    List<String> said = IntStream.range(0, 2 * half).mapToObj(n -> "order " + n).toList();
+    sayAll(it, said.subList(0, half));
+    it.restoreNewestPart();
+    sayAll(it, said.subList(half, 2 * half));
+    SimulatedDevice tablet = it.enrol("nurse");
+    SimulatedWard.switchOff(tablet);
+
+    startReading(tablet, it.ward);
+    it.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(heard).isEqualTo(said);
+    assertThat(followed).isEqualTo(said);
+    assertThat(begunAt).containsExactly(it.ward);
+  }
+
+  private static void sayAll(RestorableWard it, List<String> words) {
+    words.forEach(each -> it.beginSending(it.sister, each));
+    it.world.runFor(Duration.ofMinutes(1));
   }
 
   @Test
@@ -117,6 +148,16 @@ class OneReaderTest {
           @Override
           public void onMessage(Message message) {
             heard.add(RestorableWard.words(message));
+          }
+
+          @Override
+          public void onChanged(ConversationId part) {
+            reader.run(
+                core -> {
+                  if (core.conversation(part).history().isFirstPart()) {
+                    begunAt.add(part);
+                  }
+                });
           }
 
           @Override

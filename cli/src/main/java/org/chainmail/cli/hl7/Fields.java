@@ -1,7 +1,6 @@
 package org.chainmail.cli.hl7;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class Fields {
     }
 
     Value component(int number) {
-      return Iterables.get(components(), number - 1, new Value("", marks));
+      return components().stream().skip(number - 1).findFirst().orElse(new Value("", marks));
     }
 
     String get(int component) {
@@ -69,7 +68,7 @@ final class Fields {
 
   Value first(int field) {
     List<Value> all = repeats(field);
-    return Iterables.find(all, it -> !it.raw.isBlank(), all.getFirst());
+    return all.stream().filter(it -> !it.raw.isBlank()).findFirst().orElse(all.getFirst());
   }
 
   String get(int field) {

@@ -33,7 +33,7 @@ final class ExpectedFailure implements InvocationInterceptor {
     }
     if (!issue.atTimes()) {
       throw new AssertionError(
-          "This passes now. Take off its @KnownIssue, and its line in docs/known-issues.md.");
+          "This passes now. Take off its @KnownIssue, and its line in the README's known issues.");
     }
   }
 }

@@ -41,6 +41,10 @@ final class BucketIdentity {
         bucket + " holds another hospital's data, or data of another kind. Use a new prefix");
   }
 
+  boolean hasLabel() throws IOException {
+    return bucket.get(LABEL).filter(found -> Arrays.equals(found, label)).isPresent();
+  }
+
   /** The cluster's, or else the one that this node has proposed. */
   Optional<String> expected(Tenants tenants) {
     return tenants.recorded(name()).or(() -> Optional.of(own).filter(_ -> isProposed));

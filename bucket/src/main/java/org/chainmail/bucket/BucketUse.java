@@ -1,6 +1,7 @@
 package org.chainmail.bucket;
 
 import com.google.common.base.Ascii;
+import java.io.IOException;
 
 /** What a cluster keeps in a bucket. */
 public enum BucketUse {
@@ -12,5 +13,9 @@ public enum BucketUse {
   /** The setting that names the bucket. */
   public String setting() {
     return Ascii.toLowerCase(name());
+  }
+
+  public boolean isOf(Bucket bucket, String hospital) throws IOException {
+    return new BucketIdentity(bucket, this, hospital, 0).hasLabel();
   }
 }

@@ -25,7 +25,9 @@ record BackupHealth(ClusterStatus status) {
       lines.add("NO running node backs up shards %s.".formatted(unguarded()));
     }
     switch (verdict()) {
-      case GAP, EMPTY -> lines.add("It is INCOMPLETE until a snapshot has been sent.");
+      case GAP, EMPTY ->
+          lines.add(
+              "It is INCOMPLETE until the nodes have sent what it lacks. If that lasts, run 'chainmail cluster verify-backup'.");
       case BRANCHED ->
           lines.add(
               "It holds a SECOND HISTORY until that expires, so a restore of this one needs --newest.");

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.NodeRestore;
+import org.chainmail.consensus.backup.BadObject;
 import org.chainmail.consensus.backup.ShardRestore;
 import org.chainmail.consensus.backup.StoredBackup;
 import org.chainmail.consensus.placement.Groups;
@@ -42,7 +44,7 @@ final class RestoreCommand extends BackupAction {
 
   @Override
   int run(StoredBackup backup) throws IOException {
-    byte[] directory = backup.directory();
+    Optional<byte[]> directory = directoryOf(backup);
     if (before != null) {
       backup.requireReachBack();
     }
@@ -64,10 +66,21 @@ final class RestoreCommand extends BackupAction {
           "Next: %1$s up --detach%2$s && %1$s cluster resume%2$s"
               .formatted(Folders.launcher(), Folders.dirOption(dir.path)));
     }
-    return exitFor(judged);
+    return directory.isEmpty() ? Exit.PENDING : exitFor(judged);
   }
 
-  private void restoreFolder(StoredBackup backup, byte[] directory) throws IOException {
+  private Optional<byte[]> directoryOf(StoredBackup backup) throws IOException {
+    try {
+      return Optional.of(backup.directory());
+    } catch (BadObject e) {
+      tell(
+          "Nodes must get the directory from the authority, since the backup's cannot be read: "
+              + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private void restoreFolder(StoredBackup backup, Optional<byte[]> directory) throws IOException {
     List<Future<?>> nodes = new ArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Server server : dir.open().servers()) {
@@ -95,24 +108,34 @@ final class RestoreCommand extends BackupAction {
     }
   }
 
-  private void restoreAuthority(Path folder, byte[] directory) throws IOException {
+  private void restoreAuthority(Path folder, Optional<byte[]> directory) throws IOException {
     Path file = folder.resolve(DirectoryLog.FILE_NAME);
     if (!Files.exists(file)) {
       PrivateFiles.createFolder(folder);
-      PrivateFiles.write(file, directory);
+      PrivateFiles.write(
+          file,
+          directory.orElseThrow(
+              () ->
+                  new CommandFailure(
+                      "The authority cannot be restored. Copy the largest 'directory/directory' that any node or witness still has to %s, and run this again."
+                          .formatted(file))));
       print("Restored the authority's directory.", new JsonObject().put("directory", file));
-    } else if (Files.size(file) < directory.length) {
+    } else if (Files.size(file) < directory.map(it -> it.length).orElse(0)) {
       throw new CommandFailure(
           "%s is older than the backup's. Move it away, and run this again.".formatted(file));
     }
   }
 
-  private void restoreNode(StoredBackup backup, Path settings, byte[] directory)
+  private void restoreNode(StoredBackup backup, Path settings, Optional<byte[]> directory)
       throws IOException {
     NodeConfig config = NodeConfig.load(settings);
     Identity identity = Identity.load(config.identity());
     String name = identity.name();
-    if (!DirectoryLog.isOf(identity.anchor(), directory)) {
+    boolean isOurs =
+        directory.isPresent()
+            ? DirectoryLog.isOf(identity.anchor(), directory.get())
+            : backup.isOf(identity.anchor().id().toString());
+    if (!isOurs) {
       throw new CommandFailure("That backup is of another hospital than %s's.".formatted(name));
     }
     if (Groups.node(backup.map(), name).isEmpty()) {
@@ -129,8 +152,10 @@ final class RestoreCommand extends BackupAction {
       List<ShardRestore> shards = restore.shardsLacking();
       judged.addAll(shards);
       // So that an authority which is started on an older directory is stopped.
-      PrivateFiles.createFolder(config.directoryFolder());
-      PrivateFiles.writeUnlessPresent(config.directoryFile(), directory);
+      if (directory.isPresent()) {
+        PrivateFiles.createFolder(config.directoryFolder());
+        PrivateFiles.writeUnlessPresent(config.directoryFile(), directory.get());
+      }
       restore.write(shards, progress(name, shards));
       shards.forEach(it -> describe(it, name + " has", new JsonObject().put("node", name)));
     }

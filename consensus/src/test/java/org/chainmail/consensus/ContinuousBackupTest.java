@@ -320,6 +320,10 @@ class ContinuousBackupTest {
     assertThatThrownBy(() -> new StoredBackup(bucket, Choice.NONE).directory())
         .hasMessageContaining("two histories");
     assertThat(new StoredBackup(bucket, LONGEST).directory()).isEqualTo(rehearsed);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.awaitSettled();
+    await().until(() -> Verdicts.of(cluster.anyUp().status()) == BackupVerdict.BRANCHED);
   }
 
   private void start(Duration keep) throws IOException {

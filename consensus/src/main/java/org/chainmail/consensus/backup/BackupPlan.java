@@ -18,6 +18,7 @@ public record BackupPlan(
   public static final Duration USUAL_INTERVAL = Duration.ofSeconds(2);
 
   private static final String CLOCK_FOLDER = "clock/";
+  private static final int RESTS_A_SURVEY = 500;
 
   BackupPlan through(OwnedBucket owned) {
     return new BackupPlan(owned, hospital, directory, keep, interval);
@@ -31,6 +32,12 @@ public record BackupPlan(
   /** How often, at the least, the backup is searched for what it lacks. */
   Duration survey() {
     return Comparators.min(Duration.ofHours(1), renewal());
+  }
+
+  /** When to search again, after a search that began then. A small backup is searched often. */
+  static long nextSurvey(long startNanos, Duration longestRest) {
+    long now = System.nanoTime();
+    return now + Math.min(RESTS_A_SURVEY * (now - startNanos), longestRest.toNanos());
   }
 
   /** By the earlier of this host's clock and the bucket's, so that neither alone ages a backup. */

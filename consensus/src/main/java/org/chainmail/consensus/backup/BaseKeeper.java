@@ -40,15 +40,13 @@ final class BaseKeeper {
   /** Less log than this is replayed too soon to be worth a snapshot. */
   private static final long LEAST_LOG_BYTES = 1L << 30;
 
-  /** A small backup is searched often, and a large one takes no more of the time. */
-  private static final int RESTS_A_SURVEY = 500;
-
   private final BackupPlan plan;
   private final ShardArchive archive;
   private final Colleagues colleagues;
   private final LogShipper shipper;
   private final RateLimiter pace;
   private volatile boolean incomplete;
+  private volatile boolean isOnDuty;
   private volatile BackupVerdict verdict = BackupVerdict.UNCHECKED;
   private long dueNanos = System.nanoTime();
   private volatile List<Colleagues.Spell> surveyed = List.of();
@@ -78,9 +76,14 @@ final class BaseKeeper {
     return incomplete || colleagues.spells().equals(surveyed) ? verdict : BackupVerdict.UNCHECKED;
   }
 
+  boolean isOnDuty() {
+    return isOnDuty;
+  }
+
   /** May take hours. */
   void step(CommittedLog log, BooleanSupplier isStopped) throws IOException {
-    if (!colleagues.bucket().mayAdd() || !colleagues.keepsSnapshots()) {
+    isOnDuty = colleagues.bucket().mayAdd() && colleagues.keepsSnapshots();
+    if (!isOnDuty) {
       incomplete = false;
       verdict = BackupVerdict.UNCHECKED;
       dueNanos = System.nanoTime();
@@ -100,10 +103,8 @@ final class BaseKeeper {
       return;
     }
     long startNanos = System.nanoTime();
-    Catalogue all = archive.catalogue();
-    Survey survey = new Survey(all, archive.usable(all));
-    long restNanos =
-        Math.min(RESTS_A_SURVEY * (System.nanoTime() - startNanos), plan.survey().toNanos());
+    Survey survey = archive.survey(Long.MAX_VALUE);
+    long nextNanos = BackupPlan.nextSurvey(startNanos, plan.survey());
     Optional<History> history = survey.usable().endingAt(end);
     incomplete = history.isEmpty();
     // A gap may lie past what this replica has yet seen to be sent.
@@ -121,7 +122,7 @@ final class BaseKeeper {
       renew(log, survey.usable(), isStopped);
     }
 
-    dueNanos = System.nanoTime() + (isSettled ? restNanos : 0);
+    dueNanos = isSettled ? nextNanos : System.nanoTime();
   }
 
   private boolean needsNewBase(History history, Manifest own) throws IOException {

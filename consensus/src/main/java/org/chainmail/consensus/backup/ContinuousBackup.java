@@ -32,11 +32,14 @@ public final class ContinuousBackup implements AutoCloseable {
   private final RateLimiter pace = RateLimiter.create(SNAPSHOT_BYTES_A_SECOND);
   private final Map<Integer, ReplicaBackup> shards = new ConcurrentHashMap<>();
   private final OwnedBucket bucket;
+  private final SharedSurvey survey;
+  private final Chore surveying;
+  private volatile boolean lacksSomething;
   private final Chore tending;
   private final Chore following;
   private final Chore sharing;
   private long sentMapVersion;
-  private long renewedInRun;
+  private volatile long renewedInRun;
   private long renewAtNanos = System.nanoTime();
 
   public ContinuousBackup(BackupPlan plan, NodeServices services, Replicas replicas)
@@ -53,6 +56,8 @@ public final class ContinuousBackup implements AutoCloseable {
     this.services = services;
     this.replicas = replicas;
     directory = new DirectoryShipper(bucket, plan.directory());
+    survey = new SharedSurvey(this.plan);
+    surveying = new Chore("backup-survey", plan.interval(), this::surveyWhatAllShare);
     tending =
         new Chore(
             "backup-bucket", plan.interval().dividedBy(OwnedBucket.TENDINGS_A_BEAT), this::tend);
@@ -74,6 +79,7 @@ public final class ContinuousBackup implements AutoCloseable {
         "1 while this node cannot write to the backup",
         report -> report.getProblem().isEmpty() ? 0 : 1);
     tending.start();
+    surveying.start();
     following.start();
     sharing.start();
   }
@@ -98,8 +104,22 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private BackupReport reportOf(ReplicaBackup backup) {
     BackupReport.Builder report = backup.report();
+    if (surveys() && !report.getIncomplete()) {
+      survey.flaw().ifPresent(report::setVerdict);
+    }
     String own = report.getProblem().isEmpty() ? sharing.problem() : report.getProblem();
     return report.setProblem(bucket.problem().or(bucket::whyHung).orElse(own)).build();
+  }
+
+  /** The first of shard 0's replicas that backs it up, so that one node reads them back. */
+  private boolean surveys() {
+    return Optional.ofNullable(shards.get(0)).filter(ReplicaBackup::keepsSnapshots).isPresent();
+  }
+
+  private void surveyWhatAllShare() throws IOException {
+    if (surveys() && bucket.mayAdd() && renewedInRun == bucket.run() && survey.step()) {
+      lacksSomething = true;
+    }
   }
 
   private void tend() throws IOException {
@@ -138,7 +158,7 @@ public final class ContinuousBackup implements AutoCloseable {
       return;
     }
     long run = bucket.run();
-    boolean renews = run != renewedInRun || System.nanoTime() - renewAtNanos >= 0;
+    boolean renews = lacksSomething || run != renewedInRun || System.nanoTime() - renewAtNanos >= 0;
     long expiredBeforeMillis = renews ? plan.expiredBeforeMillis() : 0;
     Editions maps = Editions.ofMap(plan.bucket());
     ClusterMap map = services.map().get();
@@ -150,6 +170,7 @@ public final class ContinuousBackup implements AutoCloseable {
       directory.renew(expiredBeforeMillis);
       var _ = maps.expire(expiredBeforeMillis);
       renewedInRun = run;
+      lacksSomething = false;
       renewAtNanos = System.nanoTime() + plan.renewal().toNanos();
     } else {
       directory.sendIfChanged();
@@ -160,7 +181,7 @@ public final class ContinuousBackup implements AutoCloseable {
   public void close() throws IOException {
     following.stop();
     following.awaitStopped();
-    List<Chore> chores = new ArrayList<>(List.of(sharing, tending));
+    List<Chore> chores = new ArrayList<>(List.of(sharing, tending, surveying));
     shards.values().forEach(shard -> chores.addAll(shard.chores()));
     chores.forEach(Chore::stop);
     chores.forEach(Chore::awaitStopped);

@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.consensus.storage.DamageException;
@@ -17,15 +19,6 @@ final class Fetching {
 
   interface Fetch<N, T> {
     T get(N name) throws IOException;
-  }
-
-  /** The bucket answered, and the object is missing or damaged. */
-  static final class BadObject extends IOException {
-    private static final long serialVersionUID = 1;
-
-    BadObject(String message) {
-      super(message);
-    }
   }
 
   private Fetching() {}
@@ -44,6 +37,15 @@ final class Fetching {
                   }
                 }))
         .iterator();
+  }
+
+  static <N, T> void forEach(List<N> names, Fetch<N, T> fetch, Consumer<T> action)
+      throws IOException {
+    try {
+      inOrder(names, fetch).forEachRemaining(action);
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
   }
 
   static byte[] required(Bucket bucket, String key) throws IOException {

@@ -103,7 +103,11 @@ final class LogShipper {
     for (Position before = start; before.getIndex() < log.lastIndex(); ) {
       StoredPiece.Builder piece = StoredPiece.newBuilder().setState(log.sharedState());
       Position last = fill(piece, before, log);
-      archive.put(new Piece(before, last, System.currentTimeMillis(), 0), piece.build());
+      Piece name = new Piece(before, last, System.currentTimeMillis(), 0);
+      archive.put(name, piece.build());
+      if (last.getIndex() == log.lastIndex()) {
+        archive.noteLast(name);
+      }
       onSent.accept(last);
       before = last;
     }

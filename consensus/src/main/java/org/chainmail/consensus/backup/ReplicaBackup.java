@@ -43,6 +43,10 @@ final class ReplicaBackup {
     return List.of(shipping, keeping);
   }
 
+  boolean keepsSnapshots() {
+    return keeper.isOnDuty();
+  }
+
   ReplicaStore store() {
     return store;
   }

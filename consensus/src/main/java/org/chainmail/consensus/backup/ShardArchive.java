@@ -1,11 +1,13 @@
 package org.chainmail.consensus.backup;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.consensus.backup.format.PartList;
 import org.chainmail.consensus.backup.format.StoredBase;
@@ -24,6 +26,31 @@ record ShardArchive(Bucket bucket, int shard) {
 
   Parts parts() {
     return new Parts(bucket, folder("parts"));
+  }
+
+  /** Of what was sent before a time. */
+  Survey survey(long beforeMillis) throws IOException {
+    // First, since it is written after its piece.
+    Optional<Piece> last =
+        bucket
+            .get(lastKey())
+            .flatMap(
+                name ->
+                    Piece.named(new Bucket.Item(new String(name, StandardCharsets.UTF_8), 0, 0)));
+    Catalogue present = catalogue();
+    List<Piece> sent = Stream.concat(present.pieces().stream(), last.stream()).toList();
+    return new Survey(
+        new Catalogue(sent, present.bases()).before(beforeMillis),
+        usable(present.before(beforeMillis)));
+  }
+
+  /** No later piece would show the loss of the last. */
+  void noteLast(Piece piece) throws IOException {
+    bucket.put(lastKey(), piece.name().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private String lastKey() {
+    return Groups.name(shard) + "/last";
   }
 
   Catalogue catalogue() throws IOException {
@@ -71,7 +98,7 @@ record ShardArchive(Bucket bucket, int shard) {
   }
 
   /** Without the bases that are damaged, or lack a part. */
-  Catalogue usable(Catalogue all) throws IOException {
+  private Catalogue usable(Catalogue all) throws IOException {
     Set<String> present = parts().names();
     List<Base> whole = new ArrayList<>();
     for (Base base : all.bases()) {
@@ -79,7 +106,7 @@ record ShardArchive(Bucket bucket, int shard) {
         if (get(base).getFilesMap().values().stream().allMatch(it -> Parts.areAmong(it, present))) {
           whole.add(base);
         }
-      } catch (Fetching.BadObject e) {
+      } catch (BadObject e) {
         LOG.warn("A snapshot cannot be used: {}", e.getMessage());
       }
     }
@@ -105,7 +132,7 @@ record ShardArchive(Bucket bucket, int shard) {
     }
     Set<Piece> needed =
         kept.stream().flatMap(it -> it.pieces().stream()).collect(Collectors.toSet());
-    for (Piece piece : all.pieces()) {
+    for (Piece piece : survey.usable().pieces()) {
       if (piece.atMillis() < beforeMillis && !needed.contains(piece) && !present.precedes(piece)) {
         bucket.delete(key(piece));
       }

@@ -38,13 +38,15 @@ public final class ShardRestore {
 
   ShardRestore(ShardArchive archive, StoredBackup.Choice choice) throws IOException {
     this.archive = archive;
-    Catalogue all = archive.catalogue().before(choice.beforeMillis());
-    Survey survey = new Survey(all, archive.usable(all));
+    Survey survey = archive.survey(choice.beforeMillis());
     history = survey.taken(choice.take());
     verdict = survey.verdict(choice.take());
     others =
         survey.endsBeside(history).stream()
-            .map(end -> new Ending(end.getIndex(), Instant.ofEpochMilli(all.sentAtMillis(end))))
+            .map(
+                end ->
+                    new Ending(
+                        end.getIndex(), Instant.ofEpochMilli(survey.all().sentAtMillis(end))))
             .toList();
     base =
         history.base().isPresent()

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.bucket.Bucket;
+import org.chainmail.bucket.BucketUse;
 import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.placement.Groups;
@@ -34,6 +35,7 @@ public final class StoredBackup {
   private final Bucket bucket;
   private final Choice choice;
   private final ClusterMap map;
+  private final long sinceMillis;
   private final Map<Integer, ShardRestore> shards = new HashMap<>();
 
   public StoredBackup(Bucket bucket, Choice choice) throws IOException {
@@ -42,21 +44,32 @@ public final class StoredBackup {
     // Not an earlier map for an earlier time: the machines are those of today.
     List<Editions.Edition> editions = Editions.ofMap(bucket).list();
     if (editions.isEmpty()) {
-      throw new IOException("There is no continuous backup in " + bucket);
+      throw new BadObject("There is no continuous backup in " + bucket);
     }
     Editions.Edition highest = Collections.max(editions, Editions.BY_NUMBER);
     Editions.Edition newest = Collections.max(editions, Editions.BY_TIME);
     map = read(choice.take == Take.NEWEST ? newest : highest);
-    if (choice.take == Take.ONLY
-        && newest.number() < highest.number()
-        && wentOnWithFewerShards(read(newest))) {
+    boolean hasRival =
+        newest.number() < highest.number() && wentOnWithFewerShards(read(newest), read(highest));
+    if (hasRival && choice.take == Take.ONLY) {
       throw new TwoHistories("the cluster", highest, newest);
     }
+    sinceMillis = hasRival && choice.take == Take.NEWEST ? resumedAtMillis(editions, newest) : 0;
+  }
+
+  /** Nodes send the map and then the directory when they start. */
+  private static long resumedAtMillis(List<Editions.Edition> maps, Editions.Edition newest) {
+    return maps.stream()
+        .sorted(Editions.BY_TIME.reversed())
+        .takeWhile(it -> it.number() <= newest.number())
+        .mapToLong(Editions.Edition::atMillis)
+        .min()
+        .orElse(newest.atMillis());
   }
 
   /** As the real cluster does after a rehearsal has added some. */
-  private boolean wentOnWithFewerShards(ClusterMap newest) throws IOException {
-    if (Groups.shardCount(newest) < Groups.shardCount(map)) {
+  private boolean wentOnWithFewerShards(ClusterMap newest, ClusterMap highest) throws IOException {
+    if (Groups.shardCount(newest) < Groups.shardCount(highest)) {
       for (int shard = 0; shard < Groups.shardCount(newest); shard++) {
         if (!shard(shard).others().isEmpty()) {
           return true;
@@ -82,6 +95,10 @@ public final class StoredBackup {
                   Instant.ofEpochMilli(longest.atMillis()),
                   Instant.ofEpochMilli(other.atMillis())));
     }
+  }
+
+  public boolean isOf(String hospital) throws IOException {
+    return BucketUse.BACKUP.isOf(bucket, hospital);
   }
 
   public ClusterMap map() {
@@ -122,6 +139,6 @@ public final class StoredBackup {
   }
 
   public byte[] directory() throws IOException {
-    return new StoredDirectory(bucket).read(choice);
+    return new StoredDirectory(bucket, sinceMillis).read(choice);
   }
 }

@@ -1,5 +1,7 @@
 package org.chainmail.consensus.backup;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.consensus.backup.Editions.Edition;
 import org.chainmail.consensus.backup.StoredBackup.Choice;
@@ -29,15 +32,17 @@ final class StoredDirectory {
   private final Parts parts;
   private final List<Edition> longestFirst;
 
-  StoredDirectory(Bucket bucket) throws IOException {
+  /** Earlier editions may be another cluster's. */
+  StoredDirectory(Bucket bucket, long sinceMillis) throws IOException {
     this.bucket = bucket;
     parts = DirectoryShipper.partsIn(bucket);
     longestFirst =
         DirectoryShipper.editionsIn(bucket).list().stream()
+            .filter(it -> it.atMillis() >= sinceMillis)
             .sorted(Editions.BY_NUMBER.reversed())
             .toList();
     if (longestFirst.isEmpty()) {
-      throw new IOException(bucket + " lacks the authority's directory");
+      throw new BadObject(bucket + " lacks the authority's directory");
     }
   }
 
@@ -74,10 +79,15 @@ final class StoredDirectory {
     return endings.stream().filter(it -> !it.isIn(directory)).toList();
   }
 
-  private List<Ending> endings() {
+  private List<Ending> endings() throws IOException {
     List<Ending> endings = new ArrayList<>();
-    Fetching.inOrder(longestFirst, this::endingOf)
-        .forEachRemaining(it -> it.ifPresent(endings::add));
+    // Every store sends each edition, so the first and the last of a length stand for the rest.
+    List<Edition> telling =
+        Multimaps.index(longestFirst, Edition::number).asMap().values().stream()
+            .flatMap(
+                alike -> Stream.of(Iterables.get(alike, 0), Iterables.getLast(alike)).distinct())
+            .toList();
+    Fetching.forEach(telling, this::endingOf, it -> it.ifPresent(endings::add));
     return endings;
   }
 
@@ -92,14 +102,14 @@ final class StoredDirectory {
       }
       byte[] hash = tail.substring(Math.max(0, tail.size() - Hash.BYTES)).toByteArray();
       return Optional.of(new Ending(edition, Protos.bytes(hash)));
-    } catch (Fetching.BadObject _) {
+    } catch (BadObject _) {
       return Optional.empty();
     }
   }
 
   private byte[] read(Edition edition) throws IOException {
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    Fetching.inOrder(partsOf(edition), parts::get).forEachRemaining(whole::writeBytes);
+    Fetching.forEach(partsOf(edition), parts::get, whole::writeBytes);
     return whole.toByteArray();
   }
 

@@ -3,13 +3,17 @@ package org.chainmail.consensus.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.stream.IntStream;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.StoredBackup.Choice;
 import org.chainmail.consensus.backup.StoredBackup.Take;
+import org.chainmail.consensus.backup.format.PartList;
 import org.chainmail.consensus.backup.format.StoredBase;
 import org.chainmail.consensus.backup.format.StoredPiece;
 import org.chainmail.consensus.peer.ClusterMap;
@@ -44,6 +48,25 @@ class SurveyTest {
 
     assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.GAP);
     assertThat(survey().taken(take).end().getIndex()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Take.class)
+  void theLossOfTheLastPieceIsAGap(Take take) throws IOException {
+    piece(0, 0, TERM, 5, 10);
+    archive.noteLast(new Piece(Positions.of(TERM, 5), Positions.of(TERM, 7), 20, 0));
+
+    assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.GAP);
+  }
+
+  @Test
+  void theLastPieceOfAQuietShardNeverExpires() throws IOException {
+    piece(0, 0, TERM, 5, 10);
+    archive.noteLast(survey().usable().pieces().getFirst());
+
+    archive.expire(survey(), survey().taken(Take.ONLY), 1_000);
+
+    assertThat(survey().verdict(Take.ONLY)).isEqualTo(BackupVerdict.WHOLE);
   }
 
   @Test
@@ -88,6 +111,8 @@ class SurveyTest {
     archive.bucket().put("map/" + Names.of(1_000, 20), Disk.encode(mapOf(2)));
     piece(TERM, 5, TERM + 1, 9, 30);
     archive.bucket().put("map/" + Names.of(3, 30), Disk.encode(mapOf(1)));
+    directory("ada, a trial user", 21);
+    directory("ada", 31);
 
     assertThatIOException()
         .isThrownBy(() -> new StoredBackup(archive.bucket(), Choice.NONE))
@@ -95,6 +120,21 @@ class SurveyTest {
     assertThat(new StoredBackup(archive.bucket(), new Choice(Long.MAX_VALUE, Take.NEWEST)).shards())
         .map(ShardRestore::lastIndex)
         .containsExactly(9L);
+    assertThat(
+            new StoredBackup(archive.bucket(), new Choice(Long.MAX_VALUE, Take.NEWEST)).directory())
+        .asString()
+        .isEqualTo("ada");
+  }
+
+  private void directory(String content, long atMillis) throws IOException {
+    ByteString part =
+        DirectoryShipper.partsIn(archive.bucket())
+            .put(content.getBytes(StandardCharsets.UTF_8), new HashSet<>());
+    archive
+        .bucket()
+        .put(
+            "directory/editions/" + Names.of(content.length(), atMillis),
+            Disk.encode(PartList.newBuilder().addDigests(part).build()));
   }
 
   private static ClusterMap mapOf(int shards) {
@@ -105,8 +145,7 @@ class SurveyTest {
   }
 
   private Survey survey() throws IOException {
-    Catalogue all = archive.catalogue();
-    return new Survey(all, archive.usable(all));
+    return archive.survey(Long.MAX_VALUE);
   }
 
   private void piece(long termBefore, long before, long term, long last, long atMillis)

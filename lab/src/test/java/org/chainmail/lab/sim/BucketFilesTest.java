@@ -16,6 +16,7 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedBucket;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -180,7 +181,29 @@ class BucketFilesTest {
 
   @Test
   void aCorrectionThatWasHandedBackKeepsItsFileWhenTheFirstVersionIsErased() {
+    eraseTheFirstVersionAfterARestore(Ward.withBucket());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the correction's file")
+  void itKeepsItAtLevelTwoAsWell() {
+    eraseTheFirstVersionAfterARestore(new Ward(Level.TWO));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "an upload to the empty folder")
+  void nodesThatAllFirstStartThisReleaseWithTheShareUnmountedTakeNoFile() {
     Ward it = Ward.withBucket();
+    it.sendScan();
+    it.relay.forgetBucketIdentities();
+    it.useBucket(it.relay.nodes());
+
+    assertThat(it.tryUpload(it.doctor))
+        .as("an upload to the empty folder")
+        .isInstanceOf(String.class);
+  }
+
+  private static void eraseTheFirstVersionAfterARestore(Ward it) {
     Attachment scan = it.upload();
     it.post(it.doctor, Content.of("the hip").with(scan));
     Message first = it.messagesOn(it.doctor, it.ward).getLast();
@@ -193,7 +216,7 @@ class BucketFilesTest {
         .isInstanceOf(Outcome.Saved.class);
     it.outlastTheBackups();
 
-    assertThat(it.tryDownload(scan)).isEqualTo(SCAN);
+    assertThat(it.tryDownload(scan)).as("the correction's file").isEqualTo(SCAN);
   }
 
   @Test

@@ -107,6 +107,11 @@ public final class SimulatedRelay {
     return bucket.get();
   }
 
+  /** As in a map that release 0.5.0 wrote. */
+  public void forgetBucketIdentities() {
+    tenants.forgetIdentities();
+  }
+
   SimulatedTenants tenants() {
     return tenants;
   }

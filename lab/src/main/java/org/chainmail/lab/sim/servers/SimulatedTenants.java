@@ -12,6 +12,10 @@ final class SimulatedTenants {
   private final Map<String, Tenants.Word> words = new HashMap<>();
   private final Map<String, String> identities = new HashMap<>();
 
+  void forgetIdentities() {
+    identities.clear();
+  }
+
   Tenants seenBy(Cluster cluster) {
     return new Tenants() {
       @Override

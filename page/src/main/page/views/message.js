@@ -12,6 +12,7 @@ import { attempt, isAtLevelTwo, isMe, state } from "../state.js";
 import { counted, moment, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "../parts.js";
+import { otherFiles } from "./patient-line.js";
 import { disownment, numberAt, numberOf, quotation, quoted } from "./quotation.js";
 import { directed, linked } from "./text.js";
 
@@ -272,6 +273,7 @@ function actions(open, row) {
       title: `Withdraw ${numberAt(cited)}?`,
       view() {
         const { current } = upToDate(excerpt);
+        const others = state.open ? otherFiles(state.open, excerpt, row.patient) : [];
         return html`${
             current
               ? html`<p class="quote"><b>Its correction, ${numberAt(current)}, is withdrawn with it:</b>${quoted(current)}</p>`
@@ -280,7 +282,12 @@ function actions(open, row) {
           <p>
             Members will no longer see it or its file, and are told that you withdrew it. Some may have read it
             already. The hospital's records keep it.
-          </p>`;
+          </p>
+          ${
+            others.length > 0
+              ? html`<p><b>These are messages of their own, and stay unless you withdraw or cancel them too:</b> <bdi>${others.join(", ")}</bdi></p>`
+              : nothing
+          }`;
       },
       verb: "Withdraw it",
       async action() {

@@ -52,8 +52,14 @@ export function patientCautions(open) {
   </p>`;
 }
 
+/** Those of mine, saved or on their way, that name a patient. @param {OpenConversation} open @param {Excerpt} but @param {Patient} [patient] */
+export const otherFiles = (open, but, patient) => [
+  ...(patient ? savedFiles(open, but, patient) : []),
+  ...(open.detail?.outgoing ?? []).filter((send) => isSamePatient(send.patient, patient)).flatMap(({ file }) => file?.name ?? []),
+];
+
 /** @param {OpenConversation} open @param {Excerpt} corrected @param {Patient} patient */
-const otherFiles = (open, corrected, patient) =>
+const savedFiles = (open, corrected, patient) =>
   [...open.earlier, open].flatMap(({ id, rows }) =>
     rows
       .filter((row) => isMe(row.sender) && !row.current && isSamePatient(row.patient, patient))

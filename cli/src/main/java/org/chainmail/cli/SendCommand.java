@@ -116,8 +116,9 @@ final class SendCommand extends DeviceAction {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
     SendOptions chosen = options();
-    // These catch up before they are queued, and must not go by a title that the user has not seen.
-    boolean goesByTitle = (urgent || reply != null) && correct == null && about.patient().isEmpty();
+    // It may catch up before it is queued, and must not go by a title that the user has not seen.
+    boolean goesByTitle =
+        !text.equals("-") && !feed && correct == null && about.patient().isEmpty();
     List<Summary> stored = goesByTitle ? device.conversations().join() : List.of();
     Conversation named = findNamed(device);
     Conversation conversation =

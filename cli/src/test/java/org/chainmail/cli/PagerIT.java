@@ -88,6 +88,8 @@ class PagerIT {
     assertThat(ward.as("nurse", "read", chat).succeeds().out())
         .containsOnlyOnce("morphine")
         .contains("[Patient: Doe, John, 12] morphine");
+    ward.as("doctor", "tag", chat, "--patient=Bob New", "--patient-number=14").succeeds();
+    ward.as("nurse", "send", chat, "insulin", "--urgent").exitsWith(Exit.REFUSED);
   }
 
   @Test

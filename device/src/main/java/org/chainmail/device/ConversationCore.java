@@ -146,6 +146,11 @@ public final class ConversationCore {
       return requiring(correcting.conditionsOf(draft))
           .post(correcting.written(draft, List.of()).toPayload(), options, watcher);
     }
+    if (options.skipped().contains(0)) {
+      // A feed reads no title, and may name another patient in its text.
+      return requiring(aboutItsTitle(given, options).stream().toArray(Condition[]::new))
+          .post(given, options, watcher);
+    }
     ImpliedPatient implied = new ImpliedPatient(history(), parts, options.id());
     boolean hasPatient =
         Content.citationIn(given).isPresent() && Patient.inTitle(titleAsMeant()).isPresent();

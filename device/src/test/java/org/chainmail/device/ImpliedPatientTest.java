@@ -53,6 +53,16 @@ class ImpliedPatientTest {
     assertThat(tablet.texts).hasSize(2).allMatch(text -> text.contains(JANE.label()));
   }
 
+  @Test
+  void aFeedsMessageIsGivenNoPatient() {
+    tag(JANE);
+
+    phone.send(id, "Okafor: K 6.9", SendOptions.DEFAULT.asFeed());
+    ward.settle();
+
+    assertThat(doctor.texts).containsExactly("Okafor: K 6.9");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"retags", "withdraws", "rewords"})
   void aCorrectionIsRefusedIfAnotherDeviceHasChangedItsPatientOrWithdrawnIt(String other) {

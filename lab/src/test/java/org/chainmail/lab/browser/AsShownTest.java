@@ -123,6 +123,8 @@ class AsShownTest extends WardTest {
 
     assertThat(tab.find(".composer .caution")).containsText("2.txt, 3.txt, 4.txt");
     tab.screenshot("other-files-keep-their-patient");
+    tab.actOn("Both heels", "Withdraw");
+    assertThat(tab.find("dialog")).containsText("2.txt, 3.txt, 4.txt");
   }
 
   @Test

@@ -6,4 +6,6 @@
 
 **Fix.** The core compares, in `Repeats`. It reads a saved message from the chain, since a digest in the outbox would outlast an erasure. For an erased message it can only give the first outcome.
 
-**Test.** `RepeatedRequestsTest.otherWordsUnderAUsedIdAreAnErrorEvenInACopy`.
+A second check found that a founding was still not compared, and that in `pipe` a refused change failed the next request too. Both are mended.
+
+**Tests.** `RepeatsIT`, `RepeatedRequestsTest.otherWordsUnderAUsedIdAreAnErrorEvenInACopy`.

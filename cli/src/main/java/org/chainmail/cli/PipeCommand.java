@@ -268,7 +268,9 @@ final class PipeCommand extends DeviceAction {
   /** It may then wait for the witness before it settles, which must hold up no other request. */
   private void awaitInForce(Send change) throws InterruptedException, ExecutionException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
-    while (!finishes(change.settled(), TROUBLE_INTERVAL) && !isSaved(change)) {
+    // One that failed has had its own error.
+    CompletableFuture<Boolean> ended = change.settled().handle((_, _) -> true);
+    while (!finishes(ended, TROUBLE_INTERVAL) && !isSaved(change)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw stillPending();
       }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,29 @@ class RepeatsIT extends SharedWard {
                 .formatted(chat, ID)
                 .replace('\'', '"')));
     assertThat(pipe.succeeds().out()).contains("could post twice");
+  }
+
+  @Test
+  void aMisusedIdFailsItsOwnRequestAndNoOther() {
+    ward.enroll("clerk");
+    String in =
+        "'conversation':'%s'".formatted(ward.as("clerk", "new", "Bed 1").succeeds().out().strip());
+    Typed pipe = ward.as("clerk", "pipe");
+    pipe.input(
+        Stream.of(
+                "'ref':'first','op':'found','title':'Bed 4','id':'ID'",
+                "'ref':'title','op':'found','title':'Bed 5','id':'ID'",
+                "'ref':'people','op':'found','title':'Bed 4','add':['zoe'],'id':'ID'",
+                "'ref':'same','op':'found','title':'Bed 4','id':'ID'",
+                "'ref':'change','op':'members','add':['zoe'],'id':'ID'," + in,
+                "'ref':'next','op':'status'," + in)
+            .map(fields -> "{" + fields.replace("ID", ID).replace('\'', '"') + "}")
+            .toList());
+
+    assertThat(pipe.succeeds().lines())
+        .filteredOn(line -> line.get("event").asText().equals("error"))
+        .map(line -> line.get("ref").asText())
+        .containsExactlyInAnyOrder("title", "people", "change");
   }
 
   /** A JPEG with a comment, which is taken out. */

@@ -193,6 +193,7 @@ class DeviceFolderTest {
     }
     // Without a key, it fails once the old store has been moved away.
     assertThatThrownBy(() -> Rebuild.run(home.resolve("device.db"), null, Instant.now()));
+    new SqliteStore(home.resolve("device.db"), new byte[32]).close();
 
     try (DeviceStore store = DeviceFolder.open(home, null).store()) {
       assertThat(store.outgoing(send.id())).isNotNull();

@@ -280,6 +280,8 @@ public final class DeviceCore {
     Outgoing earlier = parts.store.outgoing(send);
     if (earlier == null) {
       parts.founder().found(founding, send, watcher);
+    } else if (new Repeats(parts.store).isTakenByAnother(send, founding)) {
+      afterCommit(() -> watcher.onFailed(new ChainmailException(Repeats.ID_USED)));
     } else {
       parts
           .conversations

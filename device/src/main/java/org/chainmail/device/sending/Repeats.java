@@ -61,6 +61,16 @@ public record Repeats(DeviceStore store) {
             .orElse(!earlier.isEmpty() && !(earlier.intent() instanceof Outgoing.Post));
   }
 
+  /** The device keeps no title of a founding that it has given up. */
+  public boolean isTakenByAnother(SendId id, Founding asked) {
+    Outgoing earlier = store.outgoing(id);
+    View view = earlier == null ? null : store.view(earlier.conversation());
+    return isTakenByAnother(id, new Outgoing.Change(asked.draft()))
+        || (view != null
+            && !view.keyring().title().isEmpty()
+            && !view.keyring().title().equals(asked.title()));
+  }
+
   /** A change is worded for the conversation as it stands, which the first may have altered. */
   private static boolean isSame(Outgoing.Intent earlier, Outgoing.Intent asked) {
     return switch (earlier) {
@@ -75,6 +85,9 @@ public record Repeats(DeviceStore store) {
                   .map(Control.Seat::user)
                   .toList()
                   .containsAll(change.added().stream().map(Control.Seat::user).toList());
+      case Outgoing.Change(Control.Found found) ->
+          asked instanceof Outgoing.Change(Control.Found other)
+              && ImmutableSet.copyOf(found.members()).equals(ImmutableSet.copyOf(other.members()));
       case Outgoing.Change(Control control) ->
           asked instanceof Outgoing.Change(Control other) && control.kind() == other.kind();
     };

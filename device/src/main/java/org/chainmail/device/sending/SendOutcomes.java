@@ -51,6 +51,9 @@ final class SendOutcomes {
   private static final int MOST_WAITING = 100_000;
   private static final Duration OWN_EXPIRY = Duration.ofDays(365);
 
+  /** A smaller error of a clock counts as none. */
+  private static final long UNMEASURED_MILLIS = 60_000;
+
   /** Among a message's bodies, it says that another copy of the device may have sent it. */
   private static final Hash UNKNOWN_BODY = Hash.ZERO;
 
@@ -110,7 +113,8 @@ final class SendOutcomes {
       return tickets.get(send.id()).getFirst().clock.settingMillis() - now.settingMillis();
     }
     Optional<Long> then = ClockErrors.at(send.id(), store);
-    boolean seemsUnwritten = state.steps().wallMillis() < send.writtenAtMillis();
+    boolean seemsUnwritten =
+        state.steps().wallMillis() < send.writtenAtMillis() - UNMEASURED_MILLIS;
     return (seemsUnwritten
             ? then.or(() -> ClockErrors.atMost(send.id(), store))
             : then.filter(_ -> now.errorMillis().isPresent()))

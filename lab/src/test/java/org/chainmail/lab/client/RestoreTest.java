@@ -199,7 +199,9 @@ class RestoreTest {
           nurses
               .getFirst()
               .conversation(ward.id())
-              .send("again", PATIENT.withId(sends.getFirst().id()));
+              .send(
+                  get(nurses.getFirst().sentUnder(sends.getFirst().id())).orElseThrow(),
+                  PATIENT.withId(sends.getFirst().id()));
       assertThat(saved(again).hash()).isEqualTo(saved(sends.getFirst()).hash());
 
       aNewDeviceReadsAllOfALongSuccessor(urgent, successor(admin, ward));

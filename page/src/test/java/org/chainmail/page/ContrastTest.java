@@ -39,6 +39,10 @@ class ContrastTest {
           };
       check.accept(both.withdrawn(), before);
       check.accept(both.standing(), after);
+      if (!List.of(both.withdrawn(), both.standing()).contains(Excerpt.POINTER)) {
+        assertThat(both.withdrawn().replaceAll("\\d+ mg", ""))
+            .isEqualTo(both.standing().replaceAll("\\d+ mg", ""));
+      }
     }
   }
 

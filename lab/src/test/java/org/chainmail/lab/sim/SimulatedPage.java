@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.chainmail.device.host.Callback;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.World;
@@ -33,9 +34,17 @@ final class SimulatedPage implements PageHost {
   }
 
   JsonNode get(String target) throws IOException {
+    return call("GET", target, new byte[0]);
+  }
+
+  void post(String target, Map<String, ?> body) throws IOException {
+    var _ = call("POST", target, new ObjectMapper().writeValueAsBytes(body));
+  }
+
+  private JsonNode call(String method, String target, byte[] body) throws IOException {
     List<Answer> answers = new ArrayList<>();
     service.handle(
-        new Request("GET", target, new byte[0]),
+        new Request(method, target, body),
         new Reply() {
           @Override
           public void last(int status, String type, byte[] bytes) {

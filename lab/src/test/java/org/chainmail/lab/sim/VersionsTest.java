@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.chainmail.client.Message;
@@ -23,6 +25,7 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -47,6 +50,31 @@ class VersionsTest extends RestorableWard {
 
     assertThat(held(nurse, "no, this one").text())
         .contains("[urgent] [corrects #2] [replies to #1] [file right, 1 bytes] no, this one");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "versions without the file that their box showed")
+  void aCorrectionHasTheFileOfItsBoxThoughThatIsStillUploading() throws IOException {
+    post(doctor, Content.of("10 mg"));
+    long first = held(doctor, "10 mg").index();
+    SimulatedPage page = new SimulatedPage(doctor);
+    String at = "conversations/" + ward + "/";
+    Map<String, ?> scan = Map.of("key", "scan", "name", "scan", "type", "", "size", 10);
+
+    for (List<?> files : List.of(List.of(scan), List.of())) {
+      JsonNode box = page.get(at + "latest?index=" + first);
+      Map<String, ?> cites =
+          Map.of("kind", "correction", "index", first, "after", box.get("after"));
+      page.post(
+          at + "send",
+          Map.of("text", files.size() + 1 + " mg", "files", files, "cites", cites, "seen", first));
+    }
+    settle();
+
+    assertThat(held(nurse))
+        .filteredOn(it -> it.index() > first)
+        .as("versions without the file that their box showed")
+        .allMatch(it -> it.content().flatMap(Content::file).isPresent());
   }
 
   @Test

@@ -92,12 +92,14 @@ class WhoIsCalledTest extends DisasterWard {
 
   @Test
   void aBackupWhoLooksIsAskedToAnswerAndIsStillCalled() {
-    sister.machine().shiftClock(100_000);
+    sister.machine().shiftClock(50_000);
     Message call = call(thread, Content.of("Bed 4").asUrgent());
-    world.runFor(PATIENCE);
-    assertThat(paging.woken).contains(nurse.user());
+    suspend(sister);
+ world.runFor(PATIENCE);
+ assertThat(paging.woken).contains(nurse.user());
+ assertThat(from(call, nurse).isEscalated(call)).as("overdue by its own date").isFalse();
 
-    look(nurse);
+ look(nurse);
 
     assertThat(from(call, nurse).owedBy(nurse.user())).hasSize(1);
     assertThat(calledSoon()).containsOnly(doctor.user(), nurse.user());
@@ -298,6 +300,7 @@ class WhoIsCalledTest extends DisasterWard {
     List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
     List<Message> calls = new ArrayList<>();
     calls.add(call(thread, Content.of("first").asUrgent()));
+ calls.add(call(ward, Content.of("second").asUrgent()));
     List<Integer> steps = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
       Collections.shuffle(staff, random);

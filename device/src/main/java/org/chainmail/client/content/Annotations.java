@@ -350,10 +350,9 @@ public final class Annotations {
       if (isPassedOn(version)) {
         return true;
       }
-      version =
-          predecessorOf(version)
-              .filter(it -> it.content().filter(Content::urgent).isPresent())
-              .filter(it -> !isAnswered(it))
+      Message correction = version;
+ version = predecessorOf(version) .filter(it -> it.content().filter(Content::urgent).isPresent())
+              .filter(it -> !wasAnsweredBefore(it, correction))
               .orElse(null);
     }
     return false;
@@ -384,9 +383,11 @@ public final class Annotations {
         && (!callsRole(call) || answers.expected() > answers.given().size());
   }
 
-  private boolean isAnswered(Message call) {
-    return isCalledOff(call)
-        || answersTo(call).stream().anyMatch(answer -> !answer.author().equals(call.author()));
+  /** An answer that crosses a correction must not take that back from the backup. */
+  private boolean wasAnsweredBefore(Message call, Message correction) {
+    return answersTo(call).stream()
+        .filter(answer -> !later.isAfter(Place.of(answer), Place.of(correction)))
+        .anyMatch(answer -> !answer.author().equals(call.author()) || isCalledOff(call));
   }
 
   /**
@@ -399,8 +400,8 @@ public final class Annotations {
         standing.conversation().equals(message.conversation())
             && standing.index() < message.index();
     for (Message version = standing; !landedFirst && !version.hash().equals(message.hash()); ) {
-      version = predecessorOf(version).orElse(message);
-      if (isAnswered(version) || isPassedOn(version)) {
+      Message correction = version;
+ version = predecessorOf(version).orElse(message); if (wasAnsweredBefore(version, correction) || isPassedOn(version)) {
         return Optional.empty();
       }
     }

@@ -42,6 +42,13 @@ final class Memberships {
     return CallState.position(restores, place.index());
   }
 
+  /** False for two parts of which neither continues the first, since their order is not known. */
+  boolean isAfter(Place one, Place other) {
+    return one.part().equals(other.part())
+        ? one.index() > other.index()
+        : positionOf(new Place(one.part(), 0)) > positionOf(new Place(other.part(), 0));
+  }
+
   /** The members now, given those at the end of the first part. */
   Map<UserId, Access.Member> present(Map<UserId, Access.Member> first) {
     return fetched().stream()

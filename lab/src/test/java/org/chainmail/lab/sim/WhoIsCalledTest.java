@@ -92,11 +92,13 @@ class WhoIsCalledTest extends DisasterWard {
 
   @Test
   void aBackupWhoLooksIsAskedToAnswerAndIsStillCalled() {
-    sister.machine().shiftClock(50_000);
+    suspend(doctor, nurse, locum);
+ sister.machine().shiftClock(50_000);
     Message call = call(thread, Content.of("Bed 4").asUrgent());
     suspend(sister);
  world.runFor(PATIENCE);
  assertThat(paging.woken).contains(nurse.user());
+ wake(nurse);
  assertThat(from(call, nurse).isEscalated(call)).as("overdue by its own date").isFalse();
 
  look(nurse);
@@ -294,7 +296,7 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4, 26})
   void thoseWhoAreWokenAreExactlyThoseWhoOweAnAnswer(long seed) {
     Random random = new Random(seed);
     List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));

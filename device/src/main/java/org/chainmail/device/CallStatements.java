@@ -21,7 +21,7 @@ record CallStatements(DeviceParts parts) {
   Wake of(Message message, Annotations annotations, long ageMillis) {
     CallState call = annotations.callOf(message);
     Wake.Builder statement = ofItsRole(message, annotations);
-    if (call.over()) {
+    if (call.over() && !mayCallAgain(message, annotations)) {
       Wakes.namesOf(message).forEach(name -> statement.addAnswered(Protos.bytes(name)));
       return statement.build();
     }
@@ -40,6 +40,13 @@ record CallStatements(DeviceParts parts) {
                     call.role().isEmpty() ? List.of() : Lists.transform(call.bound(), UserId::name))
                 .setOverdue(call.escalated()))
         .build();
+  }
+
+  /** Whoever yet acknowledges an earlier version of a call on a role will owe this an answer. */
+  private boolean mayCallAgain(Message message, Annotations annotations) {
+    return annotations.predecessorOf(message).isPresent()
+        && annotations.successorOf(message).isEmpty()
+        && newest(message.conversation()).duty().isPresent();
   }
 
   /** Empty unless it may have called a role, and no longer does. */

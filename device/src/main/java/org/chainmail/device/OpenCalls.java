@@ -265,8 +265,9 @@ final class OpenCalls implements Wakes.Statements {
         && annotations.asRecorded(message).content().filter(Content::urgent).isEmpty()) {
       return Wake.getDefaultInstance();
     }
-    beingStated.put(watched.place, annotations.callOf(message).over());
+
     Wake statement = statements.of(message, annotations, ageMillis);
+    beingStated.put(watched.place, statement.getSummonsesCount() == 0);
     lastStated.put(watched.place, statement);
     return statement;
   }

@@ -351,7 +351,9 @@ public final class Annotations {
         return true;
       }
       Message correction = version;
- version = predecessorOf(version) .filter(it -> it.content().filter(Content::urgent).isPresent())
+      version =
+          predecessorOf(version)
+              .filter(it -> it.content().filter(Content::urgent).isPresent())
               .filter(it -> !wasAnsweredBefore(it, correction))
               .orElse(null);
     }
@@ -401,7 +403,8 @@ public final class Annotations {
             && standing.index() < message.index();
     for (Message version = standing; !landedFirst && !version.hash().equals(message.hash()); ) {
       Message correction = version;
- version = predecessorOf(version).orElse(message); if (wasAnsweredBefore(version, correction) || isPassedOn(version)) {
+      version = predecessorOf(version).orElse(message);
+      if (wasAnsweredBefore(version, correction) || isPassedOn(version)) {
         return Optional.empty();
       }
     }

@@ -93,15 +93,15 @@ class WhoIsCalledTest extends DisasterWard {
   @Test
   void aBackupWhoLooksIsAskedToAnswerAndIsStillCalled() {
     suspend(doctor, nurse, locum);
- sister.machine().shiftClock(50_000);
+    sister.machine().shiftClock(50_000);
     Message call = call(thread, Content.of("Bed 4").asUrgent());
     suspend(sister);
- world.runFor(PATIENCE);
- assertThat(paging.woken).contains(nurse.user());
- wake(nurse);
- assertThat(from(call, nurse).isEscalated(call)).as("overdue by its own date").isFalse();
+    world.runFor(PATIENCE);
+    assertThat(paging.woken).contains(nurse.user());
+    wake(nurse);
+    assertThat(from(call, nurse).isEscalated(call)).as("overdue by its own date").isFalse();
 
- look(nurse);
+    look(nurse);
 
     assertThat(from(call, nurse).owedBy(nurse.user())).hasSize(1);
     assertThat(calledSoon()).containsOnly(doctor.user(), nurse.user());
@@ -296,13 +296,13 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 26})
+  @ValueSource(longs = {1, 2, 3, 4, 26, 142})
   void thoseWhoAreWokenAreExactlyThoseWhoOweAnAnswer(long seed) {
     Random random = new Random(seed);
     List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
     List<Message> calls = new ArrayList<>();
     calls.add(call(thread, Content.of("first").asUrgent()));
- calls.add(call(ward, Content.of("second").asUrgent()));
+    calls.add(call(ward, Content.of("second").asUrgent()));
     List<Integer> steps = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
       Collections.shuffle(staff, random);

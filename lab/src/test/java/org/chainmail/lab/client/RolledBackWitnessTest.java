@@ -79,6 +79,12 @@ class RolledBackWitnessTest {
     }
     cluster.nodes().forEach(Server::resume);
     long index = WitnessOutage.save(cluster, ward, "stop dose").index();
+    if (cluster.witnesses().size() > 1) {
+      // From here on the other holds the word alone.
+      cluster.witnesses().getFirst().kill();
+      cluster.witnesses().getFirst().wipe();
+      saved(ward.send("noted"));
+    }
     ann.suspend();
     ann.close();
 
@@ -86,6 +92,7 @@ class RolledBackWitnessTest {
     for (Server node : cluster.nodes()) {
       Disks.copy(snapshots.resolve(node.name()), node.dataDir());
     }
+
     cluster.start(cluster.witnesses());
     cluster.start(cluster.nodes());
     assertNotGivenOutAgain(index, ward, bens);

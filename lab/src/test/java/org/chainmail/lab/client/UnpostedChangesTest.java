@@ -80,6 +80,8 @@ class UnpostedChangesTest {
         sister.conversation(Hospital.summary(sister, ward).successor().orElseThrow());
     assertThat(get(next.catchUp()).members())
         .containsOnlyKeys(doctor.user(), sister.user(), keeper.user());
+    assertThat(Hospital.texts(nurse, ward)).doesNotContain("not for the nurse");
+    assertThat(Hospital.texts(nurse, next)).isEmpty();
     assertThat(get(sister.conversation(ward.id()).eraseBefore(evidence + 1).settled()))
         .isEqualTo(Hospital.refused(Refusal.ON_HOLD));
   }

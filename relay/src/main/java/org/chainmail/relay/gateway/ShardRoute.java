@@ -36,6 +36,8 @@ final class ShardRoute {
   /** Up to this rate, writing each request by itself costs no more than the timer that gathers. */
   private static final long AT_EASE_EVERY_NANOS = 400_000;
 
+  private record AskedReplay(Follow request, long atNanos) {}
+
   private final int shard;
   private final Cluster cluster;
   private final Sessions sessions;
@@ -45,6 +47,8 @@ final class ShardRoute {
   private final Haste ease;
   private final SendWatch watch;
   private final PushCursor cursor;
+  private final Spares spares;
+  private @Nullable AskedReplay lastReplay;
   private @Nullable String asked;
   private long askAgainNanos;
   private long lostAtNanos;
@@ -67,6 +71,7 @@ final class ShardRoute {
     this.shard = shard;
     this.cluster = cluster;
     this.sessions = sessions;
+    this.spares = spares;
     this.clock = clock;
     askAgainNanos = clock.nanoTime();
     lostAtNanos = askAgainNanos;
@@ -147,10 +152,23 @@ final class ShardRoute {
               .build(),
           false);
     }
+    replayAgainForLatecomers(nowNanos);
     String hint = cluster.leaderOf(shard);
     boolean stale = !Objects.equals(hint, asked) && asked != null;
     if (hint != null && (stale || (leader == null && nowNanos - askAgainNanos >= 0))) {
       follow(hint);
+    }
+  }
+
+  /** A gateway that died with the leader may be missed only after the replay was asked for. */
+  private void replayAgainForLatecomers(long nowNanos) {
+    AskedReplay replay = lastReplay;
+    String node = leader;
+    if (replay == null || nowNanos - replay.atNanos > ELECTION_NANOS) {
+      lastReplay = null;
+    } else if (node != null && replayed && spares.hasTakenOverSince(replay.atNanos)) {
+      lastReplay = null;
+      send(node, PeerMessage.newBuilder().setFollow(replay.request));
     }
   }
 
@@ -161,6 +179,7 @@ final class ShardRoute {
       askAgainNanos = clock.nanoTime() + REPLAY_NANOS;
       Follow.Builder follow = Follow.newBuilder();
       cursor.replayAfter().ifPresent(follow::setAfter);
+      lastReplay = follow.hasAfter() ? new AskedReplay(follow.build(), clock.nanoTime()) : null;
       send(node, PeerMessage.newBuilder().setFollow(follow));
     }
   }

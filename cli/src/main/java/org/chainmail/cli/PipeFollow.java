@@ -14,6 +14,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Subscription;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
@@ -31,6 +32,7 @@ final class PipeFollow {
   private final Map<ConversationId, Long> positions = new HashMap<>();
   private final Set<ConversationId> joined = ConcurrentHashMap.newKeySet();
   private final Set<ConversationId> awaited = ConcurrentHashMap.newKeySet();
+  private final Set<ConversationId> overtaken = ConcurrentHashMap.newKeySet();
 
   PipeFollow(
       DeviceAction action,
@@ -130,13 +132,24 @@ final class PipeFollow {
       conversation.catchUp().get();
       Successors.gapBefore(device, conversation)
           .filter(_ -> request.all())
-          .ifPresent(gap -> warn(conversation, gap));
+          .ifPresent(
+              gap -> {
+                Charter.Restored cited =
+                    conversation.summary().join().charter().restored().orElseThrow();
+                overtaken.add(cited.predecessor());
+                warn(conversation, gap);
+              });
       playback.follow(
           () ->
               given.write(
                   playback,
                   (item, annotations) -> {
                     if (item instanceof Message message) {
+                      if (overtaken.remove(conversation.id())) {
+                        warn(
+                            conversation,
+                            "OUT OF ORDER: this part's next messages are from before a restore, and later ones have been given already.");
+                      }
                       output.emit(
                           MessageLines.json(message, annotations)
                               .put("event", playback.wasLocked(message) ? "unlocked" : "message")

@@ -93,11 +93,11 @@ final class Successors {
   /** A warning, if this part continues one that the device has not got to its end. */
   static Optional<String> gapBefore(Device device, Conversation part) {
     return DeviceAction.stored(part)
-        .filter(it -> it.members().containsKey(device.user()) && before(device, part).isEmpty())
+        .filter(_ -> before(device, part).isEmpty())
         .flatMap(summary -> summary.charter().restored())
         .map(
             restored ->
-                "MESSAGES MISSING: this continues %s after a restore, and this device cannot join the two yet. Earlier messages may come later."
+                "MESSAGES MISSING: this continues %s after a restore, and this device lacks the end of that. It may come later, or if you have left, when you are added again."
                     .formatted(restored.predecessor()));
   }
 

@@ -60,7 +60,7 @@ class RecordsAgreeTest {
     assertThat(audited(files.getFirst(), anchor)).isEqualTo(read);
     for (int i = 0; i < messages.size(); i++) {
       Message first = messages.get(i);
-      long until = first.atMillis() + 1 + (i % 3) * 25_000;
+      long until = first.atMillis() + 1 + (i % 3) * 25_000L;
       byte[] extract =
           ward.file(it -> it.conversation(first.conversation()).extract(first.atMillis(), until));
       files.add(write("extract" + i, extract));

@@ -111,6 +111,7 @@ class RestoreIT {
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
+      aFormerMemberIsWarnedOfThePartThatSheLacks(ward);
       aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
       aSharedPcFetchesTheLaterPartsBeforeItTakesANumber(ward, drips);
       aStatusFollowsAChangeIntoTheSuccessorThatItFounds(ward, quiet);
@@ -167,6 +168,12 @@ class RestoreIT {
     assertThat(ward.as("alice", "status", "Scans").succeeds().out())
         .contains("bob (admin)")
         .doesNotContain("cleo");
+  }
+
+  private static void aFormerMemberIsWarnedOfThePartThatSheLacks(Ward ward) {
+    Typed pipe = ward.as("cleo", "pipe").input(List.of("{\"op\":\"follow\",\"all\":true}"));
+    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("MISSING: this continues"));
+    pipe.succeeds();
   }
 
   private static void aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(Ward ward, String old) {

@@ -17,6 +17,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Board;
+import org.chainmail.client.store.Keyring;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
@@ -179,6 +180,18 @@ class RepeatedRequestsTest extends RestorableWard {
 
     List<Summary> named = now(nurse, it -> it.conversationsTitledLike("Bed 4"));
     assertThat(named).as("the wards of that name").hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the other words are told")
+  void otherWordsUnderTheIdOfAMessageThatCannotBeReadAreAnError() {
+    request(Request.SEND, ID, "give insulin");
+    settle();
+    doctor.run(_ -> doctor.rewrite(ward, view -> view.with(Keyring.EMPTY)));
+    request(Request.SEND, ID, "stop insulin");
+    settle();
+
+    assertThat(failures).as("what the other words are told").containsExactly(Repeats.ID_USED);
   }
 
   private void queueInACopy(String words) {

@@ -12,7 +12,11 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Extension;
+import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
 import org.chainmail.device.DeviceCore;
@@ -113,6 +117,22 @@ class WholeAudienceTest extends RestorableWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(outcomes).as("the reply").noneMatch(Outcome.Saved.class::isInstance);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the message with that file")
+  void aRestoredWardRefusesAFileThatWasUploadedToAnother() {
+    ConversationId chat = await(doctor, (it, result) -> it.chatWith(nurse.user(), result));
+    OutgoingFile scan = new OutgoingFile("k.txt", "text/plain", Payload.utf8("6.9"));
+    Attachment file = await(doctor, (it, result) -> it.upload(chat, scan, result));
+    restoreNewestPart();
+
+    post(doctor, Content.of("see this").with(file).with(Extension.of("notice", new byte[16])));
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(outcomes)
+        .as("the message with that file")
+        .noneMatch(Outcome.Saved.class::isInstance);
   }
 
   private void foundSecondChannel() {

@@ -13,7 +13,7 @@ import org.chainmail.consensus.storage.Positions;
 /** What keeps a shard that went back in time from giving an index out twice. It has no state. */
 public final class WitnessRule {
   /** It reuses no index, so any one witness will do, even after a break. */
-  public static final Panel OF_A_CLOSED_SHARD = Panel.newBuilder().setIndex(Long.MAX_VALUE).build();
+  public static final Panel OF_A_CLOSED_SHARD = Panel.newBuilder().setIndex(-1).build();
 
   private WitnessRule() {}
 

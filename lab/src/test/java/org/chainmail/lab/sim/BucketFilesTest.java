@@ -115,18 +115,21 @@ class BucketFilesTest {
   @Test
   void uploadsThatAreTriedThroughAnOutageDoNotUseUpTheirUsersAllowance() {
     Ward it = Ward.withBucket();
+    it.sendScan();
+    it.world.runFor(
+        Duration.ofMillis(500)); // Between two marks, so that an upload is first to fail.
+    long before = it.relay.uploadsToTheBucket(it.ward.shard());
     Runnable mend = it.bucket.takeDown();
 
     for (int attempt = 0; attempt < 10; attempt++) {
       it.tryUpload(it.doctor);
     }
 
-    assertThat(it.relay.uploadsToTheBucket(it.ward.shard()))
-        .as("at most one for each gateway that the device used")
-        .isLessThanOrEqualTo(it.relay.addresses().size());
+    assertThat(it.relay.uploadsToTheBucket(it.ward.shard()) - before)
+        .as("one for each gateway that the device used")
+        .isBetween(1L, (long) it.relay.addresses().size());
     mend.run();
     assertThat(it.tryDownload(it.sendScan())).isEqualTo(SCAN);
-    assertThat(it.relay.uploadsToTheBucket(it.ward.shard())).isPositive();
   }
 
   @Test

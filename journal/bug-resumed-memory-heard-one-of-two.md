@@ -11,6 +11,7 @@
 **A wrong first guess** was to wait once no link is left. A resumed node's link to a witness that it cannot reach looks open for seconds. So a new link inherits from an older one only when that one answers a ping afterwards (`Continuity`).
 
 **A regression,** found by an independent check by a model: a closed shard has no panel, so after a break it waited for all three, and restored wards could not be read. It reuses no index, and is now exempt (`ReachTest`).
+The marker for that at first passed for an applied entry, so a replica that had missed a restore hung (`ClosedShardTest`).
 
 **Cost.** With two witnesses, of which one is dead, a restart of the other or a break in the network stops messages until both are back. Three have no such wait.
 

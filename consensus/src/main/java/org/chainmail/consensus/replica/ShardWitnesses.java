@@ -35,7 +35,12 @@ final class ShardWitnesses {
 
   /** The last that this replica has applied. A closed shard reuses no index, and so needs none. */
   Panel panel() {
-    return context.isClosed() ? WitnessRule.OF_A_CLOSED_SHARD : context.store().state().getPanel();
+    return context.isClosed() ? Panel.getDefaultInstance() : context.store().state().getPanel();
+  }
+
+  /** Only for the record outside, since a closed shard's names no entry of the log. */
+  private Panel panelForReceipts() {
+    return context.isClosed() ? WitnessRule.OF_A_CLOSED_SHARD : panel();
   }
 
   List<String> wantedMembers() {
@@ -43,7 +48,7 @@ final class ShardWitnesses {
   }
 
   CompletableFuture<Boolean> lodge(Position committed, List<ByteString> changes) {
-    Panel panel = panel();
+    Panel panel = panelForReceipts();
     int key = (context.isClosed() ? CLOSED : OPEN) | shard;
     Map<Integer, Position> words =
         panel.getFormerCount() == 0
@@ -105,7 +110,7 @@ final class ShardWitnesses {
 
   /** Whether this replica could give no receipt as leader, because it reaches too few. */
   boolean areOutOfReach() {
-    return !outside.canLodge(panel());
+    return !outside.canLodge(panelForReceipts());
   }
 
   /** Who keeps it from giving receipts, or nothing. */

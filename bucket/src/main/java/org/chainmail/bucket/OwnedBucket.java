@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's bucket, which it uses only while that is seen to be its cluster's: it has the recorded
@@ -27,9 +26,7 @@ public final class OwnedBucket implements Bucket {
   private final BucketIdentity identity;
   private final Sharers sharers;
   private final Rivals rivals;
-
-  /** A copy whose mark is older than this may lack something that this node has written. */
-  private final AtomicLong beatAfterLastWrite = new AtomicLong();
+  private final OlderCopies olderCopies;
 
   private volatile Pulse pulse;
   private volatile Optional<String> problem = Optional.empty();
@@ -52,6 +49,7 @@ public final class OwnedBucket implements Bucket {
     identity = new BucketIdentity(bucket, use, hospital, random);
     sharers = new Sharers(marks, node);
     rivals = new Rivals(marks, beat.multipliedBy(BEATS_OF_PATIENCE));
+    olderCopies = new OlderCopies(bucket);
     pulse = new Pulse(new Marks.Run(node, random), 0);
   }
 
@@ -122,10 +120,8 @@ public final class OwnedBucket implements Bucket {
     if (use == BucketUse.BACKUP && found < pulse.beat) {
       marks.delete(run);
       run = new Marks.Run(run.node(), run.number() + 1);
-    } else if (found < Math.min(pulse.beat, beatAfterLastWrite.get())) {
-      throw new IOException(
-          bucket
-              + " is an older copy, which lacks files that were saved. Put the newer one back. If that is lost for good, restart this node");
+    } else if (use == BucketUse.FILES) {
+      olderCopies.check(found, pulse.beat, mayAdd());
     }
     Pulse next = new Pulse(run, pulse.beat + 1);
     marks.put(run, new Marks.Mark(next.beat, isInCharge && tenants.isHeardByAll()));
@@ -195,7 +191,9 @@ public final class OwnedBucket implements Bucket {
     require(mayAdd());
     bucket.put(key, content);
     require(mayAdd());
-    beatAfterLastWrite.accumulateAndGet(pulse.beat + 1, Math::max);
+    if (!key.equals(fixedMarkOf(pulse.run.node()))) {
+      olderCopies.wrote(key, pulse.beat);
+    }
   }
 
   /** Only the cluster's own bucket can say that there is no such object. */

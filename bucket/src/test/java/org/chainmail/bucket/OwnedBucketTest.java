@@ -141,6 +141,68 @@ class OwnedBucketTest {
   }
 
   @Test
+  void everyNodeRefusesACopyThatLacksOneNodesFileUntilTheRightOneIsBack() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Mount place = new Mount("share");
+      Nodes nodes = new Nodes(BucketUse.FILES, "Larkspur");
+      for (String node : Nodes.NAMES) {
+        nodes.start(node, place);
+        nodes.tend(random.nextInt(8));
+      }
+      nodes.tend(A_WHILE + random.nextInt(8));
+      List<String> saved = new ArrayList<>();
+      Mount older = place.copyTo("older");
+      assertThat(send(nodes.on(Nodes.NAMES.get(random.nextInt(3))), saved)).isTrue();
+      nodes.tend(random.nextInt(20));
+      TreeMap<String, byte[]> right = place.objects;
+
+      place.objects = older.objects;
+      nodes.tend(2 * OwnedBucket.TENDINGS_A_BEAT);
+      if (random.nextBoolean()) {
+        nodes.startAll(place);
+      }
+      nodes.tend(random.nextInt(A_WHILE));
+      assertThat(Nodes.NAMES).as("seed %d", seed).noneMatch(node -> send(nodes.on(node), saved));
+
+      place.objects = right;
+      nodes.tend(A_WHILE);
+      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> send(nodes.on(node), saved));
+    }
+  }
+
+  @Test
+  void anOlderCopyIsRefusedThoughTheNodeThatWroteHasForgottenIt() {
+    Nodes nodes = hospital(BucketUse.FILES);
+    List<String> saved = new ArrayList<>();
+    Mount older = share.copyTo("older");
+    assertThat(send(nodes.on("n1"), saved)).isTrue();
+    nodes.start("n1", share);
+    nodes.tend(A_WHILE);
+
+    share.objects = older.objects;
+    nodes.tend(A_WHILE);
+
+    assertThat(Nodes.NAMES).noneMatch(node -> send(nodes.on(node), saved));
+  }
+
+  @Test
+  void theOperatorCanSettleForAnOlderCopy() {
+    Nodes nodes = hospital(BucketUse.FILES);
+    List<String> saved = new ArrayList<>();
+    Mount older = share.copyTo("older");
+    assertThat(send(nodes.on("n1"), saved)).isTrue();
+    share.objects = older.objects;
+    assertThat(nodes.tend(A_WHILE).on("n2").problem().orElse("")).contains("older-copy");
+
+    nodes.startAll(share).tend(A_WHILE);
+    share.delete("older-copy");
+    nodes.tend(A_WHILE);
+
+    assertThat(Nodes.NAMES).allMatch(node -> send(nodes.on(node), saved));
+  }
+
+  @Test
   void anUnmountedShareIsLeftEmptyAndNoFileIsCalledMissingFromIt() {
     Nodes nodes = hospital(BucketUse.FILES);
     share.objects = new TreeMap<>();

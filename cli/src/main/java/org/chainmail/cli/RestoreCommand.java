@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
     description = {
       "Rebuild this host's stopped servers from the continuous backup.",
       "Whatever a server still has is left alone, so it is safe to run again.",
+      "Fails if that is not the history asked for, as after an earlier try.",
       "Exits with 4 if a shard has a gap, a second history, or nothing."
     })
 final class RestoreCommand extends BackupAction {
@@ -41,6 +42,7 @@ final class RestoreCommand extends BackupAction {
   @Nullable Path authority;
 
   private final Set<ShardRestore> judged = ConcurrentHashMap.newKeySet();
+  private volatile boolean foundAnotherHistory;
 
   @Override
   int run(StoredBackup backup) throws IOException {
@@ -54,6 +56,13 @@ final class RestoreCommand extends BackupAction {
     if (nodeFile != null) {
       restoreNode(backup, nodeFile, directory);
     }
+    if (authority == null && nodeFile == null) {
+      restoreFolder(backup, directory);
+    }
+    if (foundAnotherHistory) {
+      throw new CommandFailure(
+          "Not every shard is as you asked: see above. All that was missing has been restored.");
+    }
     if (exitFor(judged) != Exit.DONE) {
       tell(
           "The backup is not one whole history, so saved messages may be missing. 'chainmail cluster verify-backup' says where.");
@@ -61,7 +70,6 @@ final class RestoreCommand extends BackupAction {
     if (authority != null || nodeFile != null) {
       tell("Once every server is restored and started, run 'chainmail cluster resume'.");
     } else {
-      restoreFolder(backup, directory);
       tell(
           "Next: %1$s up --detach%2$s && %1$s cluster resume%2$s"
               .formatted(Folders.launcher(), Folders.dirOption(dir.path)));
@@ -126,6 +134,19 @@ final class RestoreCommand extends BackupAction {
     }
   }
 
+  private void leaveAlone(ShardRestore wanted, String node, Path data) throws IOException {
+    if (wanted.agreesWithReplicaIn(data)) {
+      tell(
+          "%s still has shard %d, which is left alone. If it began from an empty disk, move %s away and run this again."
+              .formatted(node, wanted.shard(), data));
+    } else {
+      foundAnotherHistory = true;
+      tell(
+          "%s already has shard %d, which is NOT SEEN TO HOLD the history that you asked for. If an earlier restore wrote it, or it began from an empty disk, move %s away and run this again. If it outlived the loss, keep it: it may be newer than the backup."
+              .formatted(node, wanted.shard(), data));
+    }
+  }
+
   private void restoreNode(StoredBackup backup, Path settings, Optional<byte[]> directory)
       throws IOException {
     NodeConfig config = NodeConfig.load(settings);
@@ -145,9 +166,7 @@ final class RestoreCommand extends BackupAction {
     try (NodeRestore restore = new NodeRestore(backup, name, config.data())) {
       for (int shard : restore.shardsPresent()) {
         judged.add(backup.shard(shard));
-        tell(
-            "%s still has shard %d, which is left alone. If it began from an empty disk, move %s away and run this again."
-                .formatted(name, shard, config.data()));
+        leaveAlone(backup.shard(shard), name, config.data());
       }
       List<ShardRestore> shards = restore.shardsLacking();
       judged.addAll(shards);

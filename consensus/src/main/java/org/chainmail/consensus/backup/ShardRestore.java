@@ -17,8 +17,10 @@ import org.chainmail.consensus.backup.format.StoredPiece;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.peer.SnapshotFile;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.LogRecord;
+import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.consensus.storage.SegmentLog;
 import org.chainmail.consensus.storage.Snapshot;
@@ -35,9 +37,11 @@ public final class ShardRestore {
   private final StoredBase base;
   private final BackupVerdict verdict;
   private final List<Ending> others;
+  private final boolean isOfAnEarlierTime;
 
   ShardRestore(ShardArchive archive, StoredBackup.Choice choice) throws IOException {
     this.archive = archive;
+    isOfAnEarlierTime = choice.beforeMillis() != Long.MAX_VALUE;
     Survey survey = archive.survey(choice.beforeMillis());
     history = survey.taken(choice.take());
     verdict = survey.verdict(choice.take());
@@ -79,6 +83,36 @@ public final class ShardRestore {
   /** Where the entries end that are left out: of another history, or beyond a gap. */
   public List<Ending> others() {
     return others;
+  }
+
+  /**
+   * Whether the replica that a stopped node already has can stand for this one. One that outlived
+   * the loss may lag, so it is compared only if the operator has chosen among histories or times.
+   */
+  public boolean agreesWithReplicaIn(Path data) throws IOException {
+    Path folder = data.resolve(Groups.name(shard()));
+    boolean isChosen = isOfAnEarlierTime || (verdict == BackupVerdict.WHOLE && !others.isEmpty());
+    try {
+      if (!isChosen && !ReplicaStore.readState(folder).getRefilling()) {
+        return true;
+      }
+      try (ReplicaStore store = open(folder)) {
+        if (isOfAnEarlierTime) {
+          return store.last().equals(history.end());
+        }
+        return isChosen ? holdsTheEnd(store) : Positions.holds(store.last(), history.end());
+      }
+    } catch (DamageException _) {
+      return false;
+    }
+  }
+
+  private boolean holdsTheEnd(ReplicaStore store) throws IOException {
+    if (store.snapshotIndex() >= lastIndex()) {
+      return store.snapshots().manifest().getPosition().getTerm() == history.end().getTerm();
+    }
+    LogRecord entry = store.log().read(lastIndex());
+    return entry != null && entry.term() == history.end().getTerm();
   }
 
   /** Reads all that a restore would, and checks each object's hash or checksum. */

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.consensus.admin.BackupVerdict;
@@ -126,6 +130,47 @@ class SurveyTest {
         .isEqualTo("ada");
   }
 
+  @Test
+  void aLostPartOfTheDirectoryIsAGapAndIsToBeSentAgain() throws IOException {
+    Editions.ofMap(archive.bucket()).put(1, mapOf(1));
+    directory("ada", 10);
+    BackupPlan plan =
+        new BackupPlan(
+            archive.bucket(), "Larkspur", Path.of("unused"), Duration.ZERO, Duration.ZERO);
+    SharedSurvey shared = new SharedSurvey(plan);
+    assertThat(shared.step()).isFalse();
+
+    archive.bucket().delete(archive.bucket().list("directory/parts/").getFirst().key());
+    assertThat(shared.step()).isTrue();
+    assertThat(shared.flaw()).contains(BackupVerdict.GAP);
+
+    directory("ada", 20);
+    assertThat(shared.step()).isFalse();
+    assertThat(shared.flaw()).isEmpty();
+  }
+
+  @Test
+  void whatOneChoiceRestoredStandsForNoOther(@TempDir Path disks) throws IOException {
+    piece(0, 0, TERM, 5, 10);
+    piece(TERM, 5, TERM, 9, 20);
+    piece(TERM, 5, RESTORED_TERM, 7, 30);
+    List<Choice> choices =
+        List.of(
+            new Choice(Long.MAX_VALUE, Take.LONGEST),
+            new Choice(Long.MAX_VALUE, Take.NEWEST),
+            new Choice(15, Take.ONLY));
+
+    for (Choice first : choices) {
+      Path data = Files.createTempDirectory(disks, "data");
+      new ShardRestore(archive, first).writeTo(data, 1, _ -> {});
+      for (Choice second : choices) {
+        assertThat(new ShardRestore(archive, second).agreesWithReplicaIn(data))
+            .as("%s after %s", second, first)
+            .isEqualTo(second.equals(first));
+      }
+    }
+  }
+
   private void directory(String content, long atMillis) throws IOException {
     ByteString part =
         DirectoryShipper.partsIn(archive.bucket())
@@ -152,7 +197,10 @@ class SurveyTest {
       throws IOException {
     archive.put(
         new Piece(Positions.of(termBefore, before), Positions.of(term, last), atMillis, 0),
-        StoredPiece.getDefaultInstance());
+        StoredPiece.newBuilder()
+            .addAllEntries(
+                Collections.nCopies((int) (last - before), StoredPiece.Entry.getDefaultInstance()))
+            .build());
   }
 
   private void base(long term, long index, long atMillis) throws IOException {

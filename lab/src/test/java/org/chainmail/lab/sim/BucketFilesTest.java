@@ -206,6 +206,19 @@ class BucketFilesTest {
         .isInstanceOf(String.class);
   }
 
+  @Test
+  @KnownIssue(failsAt = "an upload to the older copy")
+  void nodesThatWereAllStoppedWhileAnOlderCopyWasMountedTakeNoFile() {
+    Ward it = Ward.withBucket();
+    it.sendScan();
+    it.bucket.chunks().clear();
+    it.restart(it.relay.nodes());
+
+    assertThat(it.tryUpload(it.doctor))
+        .as("an upload to the older copy")
+        .isInstanceOf(String.class);
+  }
+
   private static void eraseTheFirstVersionAfterARestore(Ward it) {
     Attachment scan = it.upload();
     it.post(it.doctor, Content.of("the hip").with(scan));

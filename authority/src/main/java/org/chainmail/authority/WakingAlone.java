@@ -38,11 +38,19 @@ final class WakingAlone {
     void ask(AuthorityRequest request, Caller caller) throws Disconnect, InterruptedException;
   }
 
-  private record Asked(AuthorityRequest request, Certificate device, long atNanos) {}
+  private record Asked(AuthorityRequest request, Certificate device, long atNanos) {
+    long bytes() {
+      return (long) request.getSerializedSize() + device.encode().length;
+    }
+  }
 
   private final Opener opener;
   private final Queue<Asked> untold = new ConcurrentLinkedQueue<>();
-  private final AtomicLong untoldBytes = new AtomicLong();
+
+  /** What devices were told to take to a leader, which may have just died. */
+  private final Queue<Asked> sentOn = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong keptBytes = new AtomicLong();
   private @Nullable Waker waker;
   private volatile long ledUntilNanos = System.nanoTime();
 
@@ -67,18 +75,43 @@ final class WakingAlone {
       waker.standByWhile(this::standsBy);
       LOG.warn("Waking phones from this host alone, until the authority has a leader");
     }
+    forgetWhatALeaderOutlived();
+    if (!standsBy()) {
+      takeUpSentOn(waker);
+    }
     return waker;
   }
 
+  private synchronized void forgetWhatALeaderOutlived() {
+    // The last word of a leader may itself have been held up for that long.
+    long aliveAtNanos = ledUntilNanos - 2 * LED_FOR.toNanos();
+    for (Asked asked; (asked = sentOn.peek()) != null && asked.atNanos - aliveAtNanos < 0; ) {
+      forget(sentOn, asked);
+    }
+  }
+
+  private void takeUpSentOn(Waker here) throws IOException {
+    for (Asked asked; (asked = sentOn.peek()) != null; forget(sentOn, asked)) {
+      try {
+        here.wake(asked.device.subject(), asked.request.getWake());
+        keep(untold, asked);
+      } catch (MalformedException e) {
+        warnOf(asked.device, e);
+      }
+    }
+  }
+
   /** If not, the device is to try the other hosts. It may not reach them, so one push goes now. */
-  boolean takes(AuthorityRequest request, Certificate device) {
+  synchronized boolean takes(AuthorityRequest request, Certificate device) {
     if (!standsBy()) {
       return true;
     }
     try {
       begin().wakeOnce(device.subject(), request.getWake());
+      requireRoom();
+      keep(sentOn, new Asked(withoutFirstPushes(request), device, System.nanoTime()));
     } catch (IOException | MalformedException e) {
-      LOG.warn("Could not wake those whom {} called: {}", device.subject(), e.getMessage());
+      warnOf(device, e);
     }
     return false;
   }
@@ -86,25 +119,54 @@ final class WakingAlone {
   synchronized AuthorityReply.Builder wake(AuthorityRequest request, Certificate device)
       throws IOException {
     begin().wake(device.subject(), request.getWake());
-    if (untoldBytes.get() > MOST_KEPT_BYTES) {
-      throw new AuthorityRefusal("the authority has no leader, and can keep no more for it");
-    }
-    untoldBytes.addAndGet(request.getSerializedSize() + device.encode().length);
-    untold.add(new Asked(request, device, System.nanoTime()));
+    requireRoom();
+    keep(untold, new Asked(request, device, System.nanoTime()));
     return AuthorityReply.newBuilder().setDone(true);
   }
 
   /** For one thread. */
   void handOverTo(Leader leader) throws Disconnect, InterruptedException {
-    for (Asked asked; (asked = untold.peek()) != null; untold.remove()) {
-      AuthorityRequest.Builder again = asked.request.toBuilder();
-      if (System.nanoTime() - asked.atNanos > PUSHED_AGAIN_WITHIN.toNanos()) {
-        again.setWake(again.getWake().toBuilder().clearUsers());
-      }
-      leader.ask(again.build(), new Caller(asked.device));
-      untoldBytes.addAndGet(-asked.request.getSerializedSize() - asked.device.encode().length);
-    }
+    forgetWhatALeaderOutlived();
+    handOver(untold, leader);
+    handOver(sentOn, leader);
     end();
+  }
+
+  private void handOver(Queue<Asked> kept, Leader leader) throws Disconnect, InterruptedException {
+    for (Asked asked; (asked = kept.peek()) != null; forget(kept, asked)) {
+      boolean isOld = System.nanoTime() - asked.atNanos > PUSHED_AGAIN_WITHIN.toNanos();
+      try {
+        leader.ask(
+            isOld ? withoutFirstPushes(asked.request) : asked.request, new Caller(asked.device));
+      } catch (MalformedException e) {
+        warnOf(asked.device, e);
+      }
+    }
+  }
+
+  private void requireRoom() throws AuthorityRefusal {
+    if (keptBytes.get() > MOST_KEPT_BYTES) {
+      throw new AuthorityRefusal("the authority has no leader, and can keep no more for it");
+    }
+  }
+
+  private void keep(Queue<Asked> kept, Asked asked) {
+    keptBytes.addAndGet(asked.bytes());
+    kept.add(asked);
+  }
+
+  private void forget(Queue<Asked> kept, Asked asked) {
+    if (kept.remove(asked)) {
+      keptBytes.addAndGet(-asked.bytes());
+    }
+  }
+
+  private static AuthorityRequest withoutFirstPushes(AuthorityRequest request) {
+    return request.toBuilder().setWake(request.getWake().toBuilder().clearUsers()).build();
+  }
+
+  private static void warnOf(Certificate device, Exception e) {
+    LOG.warn("Could not call those whom {} called: {}", device.subject(), e.getMessage());
   }
 
   synchronized void end() {

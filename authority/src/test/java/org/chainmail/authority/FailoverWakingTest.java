@@ -134,6 +134,32 @@ class FailoverWakingTest {
 
   @Test
   void aHostThatIsToldOfALeaderElsewhereWakesOnceAndSendsTheDeviceOn() throws Exception {
+    haveALoneHostSendACallOn();
+
+    until(() -> pushed.contains("/bobs-phone"));
+  }
+
+  /** Cy is the backup, and so is woken only by a host that keeps the call. */
+  @Test
+  void aCallThatWasSentOnIsTakenUpOnceNoNodeTellsOfALeader() throws Exception {
+    hospital.ask(bob, handover());
+
+    haveALoneHostSendACallOn();
+
+    until(() -> pushed.contains("/cys-phone"));
+  }
+
+  @Test
+  void aCallThatWasSentOnIsGivenToALeaderThatIsSoonBack() throws Exception {
+    Host lone = haveALoneHostSendACallOn();
+
+    lone.cutOff = false;
+
+    Path elsewhere = three.allBut(lone).getFirst().folder;
+    until(() -> !new FolderNotebook(elsewhere).notes("calls").all().isEmpty());
+  }
+
+  private Host haveALoneHostSendACallOn() throws Exception {
     Signer node = hospital.authority.newIdentity(Role.RELAY, "n9").signer();
     Host lone = grow();
     lone.cutOff = true;
@@ -148,8 +174,7 @@ class FailoverWakingTest {
 
       assertThatThrownBy(() -> lone.ask(alice, call())).isInstanceOf(Disconnect.class);
     }
-
-    until(() -> pushed.contains("/bobs-phone"));
+    return lone;
   }
 
   private Host grow() throws IOException {
@@ -171,10 +196,14 @@ class FailoverWakingTest {
   }
 
   private void handOver() {
+    three.ask(bob, handover());
+  }
+
+  private AuthorityRequest.Builder handover() {
     Handover.Request request =
         Handover.Request.sign(
             role, Head.ZERO, new UserId("bob"), Optional.of(new UserId("cy")), bob);
-    three.ask(bob, AuthorityRequest.newBuilder().setHandOver(Protos.bytes(request.encode())));
+    return AuthorityRequest.newBuilder().setHandOver(Protos.bytes(request.encode()));
   }
 
   private String settings() {

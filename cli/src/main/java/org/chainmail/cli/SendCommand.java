@@ -47,6 +47,7 @@ final class SendCommand extends DeviceAction {
   private static final int REFILL = 512;
 
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
+  private static final Duration PATIENCE_WITH_AUTHORITY = Duration.ofSeconds(8);
 
   @Parameters(index = "0", paramLabel = "CONV", description = CONVERSATION)
   String name;
@@ -156,6 +157,9 @@ final class SendCommand extends DeviceAction {
     if (lastSavedIn != null) {
       checkCrossing(conversation);
       tellOfAudience(conversation);
+      if (urgent || correct != null) {
+        checkCalling(device);
+      }
     }
     return conclude(conversation, status);
   }
@@ -226,6 +230,16 @@ final class SendCommand extends DeviceAction {
       if (item instanceof Message message && message.crossed()) {
         tell("It crossed messages that you had not read, and readers are told so. Read them now.");
       }
+    }
+  }
+
+  /** Nothing tries again once this program has ended. */
+  private void checkCalling(Device device) throws InterruptedException, ExecutionException {
+    CompletableFuture<Boolean> taken = device.areCallsTaken();
+    if (!finishes(taken, PATIENCE_WITH_AUTHORITY) || !taken.get()) {
+      tell(
+          "Nobody is known to be woken or paged for your urgent message, so phone. The authority"
+              + " has not taken the call, and is asked again only while this device runs.");
     }
   }
 

@@ -111,6 +111,23 @@ class PagerIT {
   }
 
   @Test
+  void aSenderIsToldToPhoneUntilTheAuthorityHasTakenTheCall() {
+    String chat = ward.create("doctor", "Bed 14", "nurse");
+    String[] call = {"send", chat, "chest pain", "--urgent", "--id=" + "e5".repeat(16)};
+    ward.as("doctor", "send", chat, "hello").succeeds();
+    ward.onCluster("cluster", "stop", "authority").succeeds();
+    try {
+      assertThat(ward.as("doctor", call).succeeds().err()).contains("so phone");
+    } finally {
+      ward.onCluster("cluster", "start", "authority").succeeds();
+    }
+
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(() -> !ward.as("doctor", call).succeeds().err().contains("so phone"));
+  }
+
+  @Test
   void aSenderIsToldWhoCovers() {
     String chat = ward.create("doctor", "", "locum");
     assertThat(ward.as("locum", "duty", "--off-until=2001-01-01 08:00").exitsWith(Exit.ERROR).err())

@@ -370,6 +370,14 @@ public final class Device implements AutoCloseable {
     return thread.ask((core, result) -> core.reaching().of(urgent, result));
   }
 
+  /**
+   * Whether the authority has taken the call of each urgent message that this device has saved. If
+   * not, nobody may have been woken, and the device tries again for as long as it is open.
+   */
+  public CompletableFuture<Boolean> areCallsTaken() {
+    return thread.ask((core, result) -> core.reaching().areCallsTaken(result));
+  }
+
   private CompletableFuture<Void> subscribe(
       String endpoint, byte[] p256dh, byte[] auth, boolean everyMessage) {
     PushSubscription subscription =

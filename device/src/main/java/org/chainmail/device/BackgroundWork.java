@@ -88,7 +88,9 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
 
   /** Takes up what the store shows to be unfinished. */
   void start() {
-    if (Wakes.areDue(parts.store) || OpenCalls.areWatched(parts.store)) {
+    if (Wakes.areDue(parts.store)) {
+      wakes().resumeAfter(parts.readiness::whenCaughtUp);
+    } else if (OpenCalls.areWatched(parts.store)) {
       wakes().resume();
     }
     if (Escalations.areWatched(parts.store)) {

@@ -37,6 +37,7 @@ final class OpenCalls implements Wakes.Statements {
   private static final String NOTE = "open-calls";
   private static final int MOST_OWN = 1000;
   private static final int MOST_OF_OTHERS = 200;
+  private static final int ENTRIES_SEARCHED = 1000;
 
   /** So that a ward's answers are stated together. */
   private static final long GATHERING_MILLIS = 2000;
@@ -79,6 +80,7 @@ final class OpenCalls implements Wakes.Statements {
   private final CallStatements statements;
   private final Task task;
   private final Map<ConversationId, ConversationReading> readings = new HashMap<>();
+  private final Set<ConversationId> searched = new HashSet<>();
 
   /** For those that have not changed since, so that saying it again reads and asks nothing. */
   private final Map<Place, Wake> lastStated = new HashMap<>();
@@ -143,6 +145,9 @@ final class OpenCalls implements Wakes.Statements {
             && !change.newcomers().isEmpty()
             && change.cause() == MembershipChange.Cause.CHOSEN;
     List<ConversationId> ward = new ConversationHistory(item.conversation(), parts).parts();
+    if (isOwnAct && adds && item.index() > 0 && searched.add(item.conversation())) {
+      watchUnlistedBefore(item);
+    }
     if (!isNewCall(item)) {
       change(
           it ->
@@ -153,6 +158,17 @@ final class OpenCalls implements Wakes.Statements {
     if (item instanceof Message message && mayCall(message)) {
       watch(message, isOwnAct);
     }
+  }
+
+  /** A store of 0.5.0 holds calls, and no list of them. */
+  private void watchUnlistedBefore(Item addition) {
+    var part = parts.conversations.get(addition.conversation());
+    long from = Math.max(part.state.view().origin().oldest(), addition.index() - ENTRIES_SEARCHED);
+    Set<Place> listed = new HashSet<>(stored(parts.store).stream().map(Watched::place).toList());
+    part.timeline().stored(from, addition.index() - 1).stream()
+        .flatMap(items -> Item.messagesIn(items).stream())
+        .filter(it -> mayCall(it) && !listed.contains(Place.of(it)))
+        .forEach(it -> watch(it, /* pressing= */ true));
   }
 
   private static boolean isNewCall(Item item) {

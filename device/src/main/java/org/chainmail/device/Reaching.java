@@ -17,6 +17,7 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.people.Reached;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
@@ -48,6 +49,12 @@ public final class Reaching {
     parts
         .readMarks(urgent.conversation())
         .fetchAll(result.after(marks -> withMarks(urgent, answers, marks, result)));
+  }
+
+  /** Whether the authority has taken all of this device's saved calls, once it has been tried. */
+  public void areCallsTaken(Callback<Boolean> result) {
+    Wakes wakes = parts.background.wakes();
+    wakes.beforeClosing(() -> result.accept(!wakes.hasUntakenCalls()));
   }
 
   private void withMarks(

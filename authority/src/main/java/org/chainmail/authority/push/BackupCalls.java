@@ -99,7 +99,7 @@ final class BackupCalls {
   }
 
   /** Only its caller, or someone on the rota, can end a call or hasten it. */
-  void take(UserId asker, Wake.Call told) throws IOException {
+  void take(UserId asker, Wake.Call told, long ageMillis) throws IOException {
     Call call = new Call(new UserId(told.getRole()), Protos.hash(told.getMessage()));
     Duty duty = dutyOf(call).orElse(null);
     if (duty == null) {
@@ -109,7 +109,7 @@ final class BackupCalls {
     boolean isCaller = open != null && open.caller.equals(asker);
     boolean hasSay = isCaller || duty.lists(asker);
     switch (told.getStage()) {
-      case OPENED -> open(asker, call.role, call.message);
+      case OPENED -> open(asker, call.role, call.message, ageMillis);
       case PASSED_ON -> {
         // The asker may be the backup's own desktop, with nobody at it.
         wake.accept(open == null ? call.role : open.caller, duty.nextCalled());
@@ -144,13 +144,13 @@ final class BackupCalls {
     }
   }
 
-  void open(UserId caller, UserId role, Hash message) throws IOException {
+  void open(UserId caller, UserId role, Hash message, long ageMillis) throws IOException {
     Call call = new Call(role, message);
     Duty duty = dutyOf(call).orElse(null);
     if (duty == null || ended.getIfPresent(call) != null) {
       return;
     }
-    long dueMillis = clock.millis() + 1000L * duty.rota().patienceSeconds();
+    long dueMillis = clock.millis() + 1000L * duty.rota().patienceSeconds() - ageMillis;
     Open open = calls.getOrDefault(call, new Open(call, caller, dueMillis, Woken.NOBODY));
     Woken called = calledFor(open, duty);
     wake.accept(caller, called.beyond(Woken.NOBODY));

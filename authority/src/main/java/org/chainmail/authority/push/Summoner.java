@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -152,12 +153,9 @@ public final class Summoner {
 
   /** Takes all that concerns saved urgent messages. May be repeated. */
   public synchronized void take(UserId asker, Wake asked) throws IOException {
-    Set<UserId> toWake = new LinkedHashSet<>();
-    asked.getUsersList().forEach(user -> toWake.add(new UserId(user)));
+    Set<UserId> toWake = firstToWake(asker, asked);
     means.wake(asker, List.copyOf(toWake));
-    for (Wake.Call call : asked.getCallsList()) {
-      onRoles.take(asker, call);
-    }
+    takeCallsOnRoles(asker, asked);
     onRoles.withdraw(asker, Set.copyOf(Protos.hashes(asked.getSettledList())));
     for (Hash send : Protos.hashes(asked.getSettledList())) {
       Optional<Open> unsettled = of(asker, send);
@@ -173,9 +171,44 @@ public final class Summoner {
     }
   }
 
+  /** A request can come late, so it spares whoever has answered all that it calls them for. */
+  private Set<UserId> firstToWake(UserId asker, Wake asked) {
+    Set<UserId> users = new LinkedHashSet<>();
+    asked.getUsersList().forEach(user -> users.add(new UserId(user)));
+    Map<UserId, Boolean> owes = new HashMap<>();
+    for (Summons stated : asked.getSummonsesList()) {
+      Hash message = Protos.hash(stated.getMessage());
+      boolean isOver =
+          asked.getAnsweredList().contains(stated.getMessage()) || hasAnswered(message, asker);
+      stated.getUsersList().stream()
+          .map(UserId::new)
+          .filter(users::contains)
+          .forEach(it -> owes.merge(it, !isOver && !hasAnswered(message, it), Boolean::logicalOr));
+    }
+    users.removeIf(user -> !owes.getOrDefault(user, true));
+    return users;
+  }
+
+  /** One that comes late has used up some of its patience, and may have been answered. */
+  private void takeCallsOnRoles(UserId asker, Wake asked) throws IOException {
+    Map<ByteString, Long> ages = new HashMap<>();
+    asked.getSummonsesList().forEach(it -> ages.merge(it.getMessage(), ageOf(it), Math::max));
+    Set<Wake.Call> told = new HashSet<>(asked.getCallsList());
+    for (Wake.Call call : asked.getCallsList()) {
+      if (call.getStage() != Wake.Call.Stage.OPENED
+          || !told.contains(call.toBuilder().setStage(Wake.Call.Stage.ANSWERED).build())) {
+        onRoles.take(asker, call, ages.getOrDefault(call.getMessage(), 0L));
+      }
+    }
+  }
+
+  private static long ageOf(Summons stated) {
+    return Math.clamp(stated.getAgeMs(), 0, SHIFT.toMillis());
+  }
+
   /** For a message whose hash is unknown. The call goes by its send, until that is settled. */
   synchronized void callRole(UserId caller, UserId role, Hash send) throws IOException {
-    onRoles.open(caller, role, send);
+    onRoles.open(caller, role, send, /* ageMillis= */ 0);
   }
 
   /** Keeps such a message calling after its first push. */
@@ -205,7 +238,7 @@ public final class Summoner {
         .setRole(stated.getRole().isEmpty() ? "" : new UserId(stated.getRole()).name())
         .setCaller((stated.getCaller().isEmpty() ? asker : new UserId(stated.getCaller())).name())
         .setAsOf(Math.max(0, stated.getAsOf()))
-        .setAgeMs(Math.clamp(stated.getAgeMs(), 0, SHIFT.toMillis()))
+        .setAgeMs(ageOf(stated))
         .setOverdue(stated.getOverdue())
         .setWithdrawn(stated.getWithdrawn())
         .build();
@@ -226,7 +259,7 @@ public final class Summoner {
       if (!stated.getWithdrawn() || mayCall(open, asker)) {
         replace(open, Restatements.merge(open.summons, asker, stated));
       }
-    } else if (isCallers && !hasAnswered(fresh, asker) && makeRoomFor(fresh)) {
+    } else if (isCallers && !hasAnswered(fresh.message, asker) && makeRoomFor(fresh)) {
       open = fresh;
       open.wokenMillis = clock.millis();
       summonses.put(open.key(), open.summons.toByteString());
@@ -240,7 +273,7 @@ public final class Summoner {
           asker, open.role().get(), open.message, stated.getAgeMs(), stated.getOverdue());
     }
     for (UserId user : open.named().toList()) {
-      if (hasAnswered(open, user)) {
+      if (hasAnswered(open.message, user)) {
         note(Fact.ANSWERED.key(open.message, user), open.message);
       }
     }
@@ -406,13 +439,13 @@ public final class Summoner {
     return called
         .distinct()
         .filter(user -> !user.equals(open.caller) && !open.summons.containsReleased(user.name()))
-        .filter(user -> !hasAnswered(open, user))
+        .filter(user -> !hasAnswered(open.message, user))
         .toList();
   }
 
-  private boolean hasAnswered(Open open, UserId user) {
-    Hash key = Fact.ANSWERED.key(open.message, user);
-    return factsByMessage.containsEntry(open.message, key) || earlyAnswers.contains(key);
+  private boolean hasAnswered(Hash message, UserId user) {
+    Hash key = Fact.ANSWERED.key(message, user);
+    return factsByMessage.containsEntry(message, key) || earlyAnswers.contains(key);
   }
 
   private void end(Open open) throws IOException {

@@ -2,12 +2,14 @@ package org.chainmail.device.sending;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
@@ -43,6 +45,8 @@ public final class Wakes {
           Wake.Call.Stage.PASSED_ON,
           Wake.Call.Stage.CORRECTED);
   private static final long WORTH_WAKING_MILLIS = RecentMessages.SHIFT.toMillis();
+
+  private static final Duration CATCHING_UP = Duration.ofSeconds(3);
 
   /** Each may name a whole ward, and together they must fit in a frame. */
   private static final int MORE_AT_ONCE = 8;
@@ -92,6 +96,7 @@ public final class Wakes {
   private final Set<UserId> addedWhileAsking = new HashSet<>();
   private final List<Runnable> awaitingAnswer = new ArrayList<>();
   private boolean asking;
+  private boolean awaitsCatchUp;
 
   public Wakes(Steps steps, DeviceStore store, AuthorityAsker authority, Statements statements) {
     this.statements = statements;
@@ -129,6 +134,7 @@ public final class Wakes {
 
   private void onAdded(Due due) {
     save(new Due(steps.wallMillis(), due.users, due.calls, due.settled, due.more));
+    awaitsCatchUp = false;
     retries.reset();
     task.soon();
   }
@@ -149,9 +155,31 @@ public final class Wakes {
     task.soon();
   }
 
+  /** What an earlier run left may have been answered since. A slow relay is not waited for. */
+  public void resumeAfter(Consumer<Runnable> catchingUp) {
+    awaitsCatchUp = true;
+    Consumer<Boolean> once =
+        steps.within(
+            CATCHING_UP,
+            false,
+            _ -> {
+              awaitsCatchUp = false;
+              task.soon();
+            });
+    catchingUp.accept(() -> once.accept(true));
+  }
+
+  /** Whether the authority has yet to take a call that this device has saved. */
+  public boolean hasUntakenCalls() {
+    Due due = due(store);
+    return !due.users.isEmpty()
+        || due.calls.stream().anyMatch(it -> it.getStage() == Wake.Call.Stage.OPENED);
+  }
+
   /** Once the authority has been asked about everyone, whatever it answered. */
   public void beforeClosing(Runnable then) {
     awaitingAnswer.add(then);
+    awaitsCatchUp = false;
     if (statements.arePressing()) {
       retries.shorten(0);
     }
@@ -163,7 +191,7 @@ public final class Wakes {
     if (due.isEmpty() && !statements.arePressing()) {
       letClose();
     }
-    if (asking) {
+    if (asking || awaitsCatchUp) {
       return;
     }
     if (!due.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {

@@ -29,6 +29,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -75,6 +76,21 @@ class WhoIsCalledTest extends DisasterWard {
 
     assertThat(paging.woken).containsExactly(locum.user());
     assertThat(calledSoon()).containsOnly(sister.user(), nurse.user(), locum.user());
+  }
+
+  @Test
+  void aNewcomerIsCalledForWhatWasSentBeforeTheDeviceKeptAListOfCalls() {
+    Message answered = call(ward, Content.of("Bed 3").asUrgent());
+    acknowledge(doctor, answered);
+    acknowledge(nurse, answered);
+    Message open = call(ward, Content.of("Bed 4").asUrgent());
+    byte[] none = new Encoder().list(List.<UserId>of(), UserId::write).toBytes();
+    sister.run(_ -> sister.rewriteNote("open-calls", none));
+    settle();
+
+    add(locum);
+
+    assertThat(paging.calling(locum.user())).containsExactly(open.hash());
   }
 
   @Test
@@ -285,6 +301,78 @@ class WhoIsCalledTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(5));
 
     assertThat(calledSoon()).as("called while the sender is offline").contains(doctor.user());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatWasAnsweredBeforeTheAuthorityHeardOfItWakesNobody(boolean forgetsTheAnswers) {
+    sister.setLie(ServerRole.AUTHORITY, _ -> List.of());
+    Message onWard = call(ward, Content.of("Bed 4").asUrgent());
+    Message onRole = call(thread, Content.of("Bed 5").asUrgent());
+    sister.machine().kill();
+    paging.loseOpenCalls();
+    acknowledge(doctor, onWard);
+    acknowledge(nurse, onWard);
+    acknowledge(doctor, onRole);
+    if (forgetsTheAnswers) {
+      paging.restart();
+    }
+    paging.woken.clear();
+
+    sister.setLie(ServerRole.AUTHORITY, List::of);
+    sister.start();
+
+    assertThat(calledSoon()).isEmpty();
+    assertThat(paging.woken).isEmpty();
+  }
+
+  @Test
+  void aCallOfWhichTheAuthorityHearsLateGoesToTheBackupOnTime() {
+    suspend(doctor, nurse, locum);
+    long sentMillis = world.millis();
+    callUnheard(thread);
+    world.runFor(Duration.ofSeconds(60));
+    sister.start();
+    world.runFor(Duration.ofSeconds(10));
+    suspend(sister);
+    assertThat(paging.woken).containsOnly(doctor.user());
+
+    world.runFor(PATIENCE.plusSeconds(10).minusMillis(world.millis() - sentMillis));
+
+    assertThat(paging.woken).contains(nurse.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while the sender is offline")
+  void aCallOfWhichTheAuthorityNeverHeardCallsThoughItsSenderIsOffline() {
+    callUnheard(ward);
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(calledSoon()).as("called while the sender is offline").contains(doctor.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called after the addition")
+  void aNewcomerIsCalledThoughTheDeviceThatAddsHerHasNoKey() {
+    call(ward, Content.of("Bed 4").asUrgent());
+    suspend(sister, doctor, nurse);
+    SimulatedDevice desk = enrol("sister");
+    settle();
+
+    change(desk, new Control.Members(List.of(), List.of(new Control.Seat(locum.user(), false))));
+
+    assertThat(summaryOn(desk, ward).members()).containsKey(locum.user());
+    assertThat(calledSoon()).as("called after the addition").contains(locum.user());
+  }
+
+  /** Leaves the sister's device stopped, with a saved call of which the authority knows nothing. */
+  private void callUnheard(ConversationId where) {
+    sister.setLie(ServerRole.AUTHORITY, _ -> List.of());
+    call(where, Content.of("Bed 4").asUrgent());
+    sister.machine().kill();
+    sister.setLie(ServerRole.AUTHORITY, List::of);
+    paging.loseOpenCalls();
+    paging.woken.clear();
   }
 
   /** As a screen has it that has been open for a while. */

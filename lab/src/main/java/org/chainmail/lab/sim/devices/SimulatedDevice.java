@@ -172,6 +172,11 @@ public final class SimulatedDevice implements Program {
     return Optional.ofNullable(host).map(it -> it.store().view(conversation));
   }
 
+  /** From inside a step: replaces a note behind the device's back. */
+  public void rewriteNote(String name, byte[] value) {
+    Objects.requireNonNull(host).store().putNote(name, value);
+  }
+
   /** From inside a step: changes a stored view behind the device's back. */
   public void rewrite(ConversationId conversation, UnaryOperator<View> change) {
     Objects.requireNonNull(host).store().put(change.apply(view(conversation).orElseThrow()));

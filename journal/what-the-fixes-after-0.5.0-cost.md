@@ -7,4 +7,17 @@
 | 4290f3d3, which is 0.5.0 | 29.14, 28.42, 28.40 | 54.27, 51.78, 50.40 |
 | 06c46c5c: conditions on sends, ids, one reader, no receipt without a witness, lodged removals | 29.34, 28.74, 29.01 | 51.42, 50.37, 50.98 |
 
-The median rose by 0.2 to 0.6 ms in each pair. The p99 is within the old range. Browsers, buckets, calls and HL7 were not timed.
+The median rose by 0.2 to 0.6 ms in each pair. The p99 is within the old range.
+
+`incident.json` at a tenth ran in the same way, also with no violation and nothing unfinished.
+
+| Commit | Delivery p50, ms | p99, ms |
+|---|---|---|
+| 4290f3d3 | 92.67, 72.90, 74.24 | 800.26, 318.72, 337.66 |
+| 30871c98 | 80.51, 77.89, 76.80 | 395.26, 394.24, 363.78 |
+
+The first run's host was busy. In the other two pairs the median rose by 3 and 5 ms, and the p99 by 26 and 76. The likely reason is that a removal is now lodged with the witnesses before its receipt, which was not timed by itself.
+
+An earlier run of the incident, at 0.03 beside a whole suite of tests, had its generator 10 s late. It lost nothing, but left 46 changes of members and 184 sends unfinished, and was not followed to its end.
+
+Browsers, buckets, calls and HL7 were not timed.

@@ -12,3 +12,5 @@ The word-by-word comparison, and its library, are gone.
 **Cost.** A hit more than 600 characters into a note says that its words are further on, and pressing it scrolls to them. A change that far in is not quoted.
 
 **Tests.** `ExcerptTest` and `ContrastTest`, both seeded, and `QuotingTest`.
+
+**Left.** Where a sentence ends is still a guess. Cut to 30 characters, "Give 10 mg approx. every six hours, but only if she wakes." becomes "Give 10 mg approx. …". A line that starts with "ONLY IF" is cut off too. No test shows this yet.

@@ -25,5 +25,4 @@ Any of those founds the continuation's successor, and then both halves take mess
 
 ## Left
 
-Someone who is in only one half is not warned (`someoneWhoIsInOnlyOneHalfIsWarnedToo` is expected to fail). Their device is never served the other founding.
-A member of both would have to post it, in a new form of entry. Nor is anyone warned before the founding is back, which no design can change.
+Someone who is in only one half [is now warned too](bug-half-of-a-split-ward-is-not-warned.md). Nobody is warned before the founding is back, which no design can change.

@@ -73,7 +73,15 @@ class Confirmation:
     word: Revocation
 
 
-Warrant = Confirmation | Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
+@dataclass(frozen=True)
+class Split:
+    rival: bytes
+    index: int
+    goes_on: bool
+    admins: list[str]
+
+
+Warrant = Confirmation | Split | Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
 
 # The part, and the index there, that an entry catches up with.
 Mark = tuple[bytes, int]
@@ -197,7 +205,7 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
     present = reader.many(Reader.user)
     revoked = None if reader.at_end() else _read_revocations(reader, 0)
     if not reader.at_end():
-        code = reader.number(1, 9)
+        code = reader.number(1, 10)
         if code == 7:
             return Members(removed, added, present, revoked or [], mark=_read_mark(reader))
         if not may_have_warrant:
@@ -235,6 +243,8 @@ def _read_warrant(code: int, reader: Reader) -> Warrant:
             return Exemption(RecordsPolicy.read(reader))
         case 8:
             return Confirmation(reader.conversation(), reader.user(), Revocation.read(reader))
+        case 9:
+            return Split(reader.conversation(), reader.u64(), reader.flag(), reader.many(Reader.user))
     conversation, previous = reader.conversation(), reader.head()
     entry = parse(reader.blob(), Entry.read)
     if entry.kind == Kind.MEMBERS and entry.body is not None:

@@ -1,7 +1,7 @@
 """The changes of members that need no admin."""
 
 from .encoding import encode_name, tagged_hash
-from .entry import Confirmation, Departures, Exemption, LostRemoval, Members, Seat, Vacancy, Warrant
+from .entry import Confirmation, Departures, Exemption, LostRemoval, Members, Seat, Split, Vacancy, Warrant
 from .identity import RecordsPolicy, Rota
 from .state import State
 
@@ -51,6 +51,8 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
                 and members[admin].admin
             )
             return [([], [(admin, True)])] if holds else []
+        case Split():
+            return [([], [])]
         case Exemption(policy):
             dismissed = [charter.guest] if charter.guest else []
             due = (

@@ -32,8 +32,8 @@ import org.chainmail.client.content.Patient;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
-import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.RivalWards;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.ConversationReading;
@@ -537,7 +537,7 @@ public final class ConversationCore {
    */
   public void retire(SendId send, SendWatcher watcher) {
     ConversationState state = newestState();
-    if (Continuations.rivalsOf(state).isEmpty()) {
+    if (new RivalWards(state).inUse().isEmpty()) {
       String why = "this ward goes on in no other conversation of yours, so it cannot be retired";
       steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
       return;

@@ -44,6 +44,9 @@ public sealed interface Control {
 
   /** The lowest at which it may be written. */
   default Level level() {
+    if (this instanceof Members change && change.warrant.orElse(null) instanceof Split) {
+      return Level.THREE;
+    }
     return catchUp().isPresent()
             || (this instanceof Members change
                 && change.warrant.orElse(null) instanceof Confirmation)

@@ -13,6 +13,7 @@ public sealed interface Warrant
         Warrant.LostRemoval,
         Warrant.Exemption,
         Confirmation,
+        Split,
         RecordsPolicy,
         Rota {
   /** The lists of the change are all that it judges. */
@@ -37,6 +38,7 @@ public sealed interface Warrant
       case 5 -> Vacancy.readWithServices(in);
       case 6 -> new Exemption(RecordsPolicy.read(in));
       case 8 -> Confirmation.read(in);
+      case 9 -> Split.read(in);
       default -> throw in.malformed("has a warrant of an unknown kind");
     };
   }

@@ -53,6 +53,7 @@ final class RuleCases {
     rules.renaming();
     rules.records();
     rules.restores();
+    rules.splits();
     return rules.cases;
   }
 
@@ -470,6 +471,16 @@ final class RuleCases {
         Fault.BAD_SIGNATURE,
         ward(),
         confirming(here, here, ALICE, BOB.key()));
+  }
+
+  private void splits() {
+    Split word = new Split(ward().state().conversation(), 4, true, List.of(Cast.user(DAVE)));
+    valid("a member says that the ward has split", ward(), c -> c.control(BOB, word.change()));
+    Control removal =
+        new Control.Members(
+            List.of(Cast.user(ALICE)), List.of(), List.of(), List.of(), Optional.of(word));
+    broken(
+        "a removal under word of a split", Fault.UNWARRANTED, ward(), c -> c.control(BOB, removal));
   }
 
   private static Function<TestChain, Draft> confirming(

@@ -23,6 +23,7 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.Split;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 import org.jspecify.annotations.Nullable;
@@ -190,7 +191,7 @@ final class Seating {
                       seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
               && removesOnlyKeepers(change, stored);
       // It changes no seat, so it must not give one either.
-      case Confirmation _ -> false;
+      case Confirmation _, Split _ -> false;
       case Warrant.Exemption _ -> added.isEmpty() && removesOnlyKeepers(change, stored);
       case Rota rota ->
           change.added().stream()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
@@ -72,15 +73,16 @@ public final class Continuations {
    * branches of a fork can have different admins, and nothing shows which of them is right. A
    * restore can also hide a continuation until the old part has a successor.
    */
-  public static List<View> rivalsOf(ConversationState state) {
-    List<View> siblings = siblingsOf(state);
-    return siblings.isEmpty() || !isInUse(state.view(), state.user())
-        ? List.of()
-        : siblings.stream().filter(it -> isInUse(it, state.user())).toList();
+  static List<View> siblingsOf(ConversationState state) {
+    return citingTheSame(state, other -> !isByStranger(other, state));
   }
 
-  /** The same, whether or not either is still in use. */
-  public static List<View> siblingsOf(ConversationState state) {
+  /** With those whose founders this device does not know, since a colleague's may. */
+  public static List<View> possibleSiblingsOf(ConversationState state) {
+    return citingTheSame(state, _ -> true);
+  }
+
+  private static List<View> citingTheSame(ConversationState state, Predicate<Citing> counts) {
     if (state.view().origin().predecessor().isEmpty()) {
       return List.of();
     }
@@ -100,7 +102,7 @@ public final class Continuations {
                   ? Stream.concat(others.stream(), afterRestore(old, state.store()))
                   : others.stream();
             })
-        .filter(other -> !own.contains(other.successor) && !isByStranger(other, state))
+        .filter(other -> !own.contains(other.successor) && counts.test(other))
         .map(other -> state.store().view(state.parts().line(other.successor).getLast()))
         .filter(Objects::nonNull)
         .toList();
@@ -164,7 +166,7 @@ public final class Continuations {
             founder -> !old.access().isMember(founder) && !state.view().access().isMember(founder));
   }
 
-  private static boolean isInUse(View part, UserId user) {
+  static boolean isInUse(View part, UserId user) {
     return part.access().isMember(user)
         && part.access().members().size() - (part.access().charter().keeper().isPresent() ? 1 : 0)
             > 1

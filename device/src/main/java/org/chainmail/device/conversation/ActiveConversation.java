@@ -9,6 +9,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -331,10 +332,23 @@ public final class ActiveConversation
       safekeeping.onMembersChanged();
     }
     if (previousIndex < 0 || entries.stream().anyMatch(StoredEntry::changesRoster)) {
-      Continuations.siblingsOf(state).forEach(it -> all.get(it.id()).state.markChanged());
+      tellSiblings();
     }
     if (entries.stream().anyMatch(StoredEntry::changesRoster)) {
       inspect();
+    }
+  }
+
+  /** If the ward has split, each half hears what has become of this one. */
+  public void tellSiblings() {
+    for (View sibling : Continuations.possibleSiblingsOf(state)) {
+      Runnable tell =
+          () -> {
+            all.get(sibling.id()).state.markChanged();
+            all.get(sibling.id()).inspect();
+            all.get(state.id()).inspect();
+          };
+      state.steps().task(tell).inNextStep(); // Each reads the other's view from the store.
     }
   }
 

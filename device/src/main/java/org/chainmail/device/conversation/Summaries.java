@@ -11,9 +11,9 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
-import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
+import org.chainmail.device.chain.RivalWards;
 import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.content.Partners;
 import org.chainmail.device.directory.KnownDecrees;
@@ -66,14 +66,9 @@ public record Summaries(
         duty,
         wardParts.noticeFor(view),
         wardParts.successorOf(view.id()),
-        Continuations.rivalsOf(state).stream().map(Summaries::asRival).toList(),
+        new RivalWards(state)
+            .inUse().stream().map(it -> new Summary.Rival(it.rival(), it.admins())).toList(),
         status(conversation, view));
-  }
-
-  private static Summary.Rival asRival(View rival) {
-    return new Summary.Rival(
-        rival.id(),
-        rival.access().members().keySet().stream().filter(rival.access()::isAdmin).toList());
   }
 
   /** A hold is placed and lifted in the newest part, for all of them. */

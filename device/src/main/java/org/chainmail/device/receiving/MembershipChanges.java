@@ -18,6 +18,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.Split;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ public final class MembershipChanges {
           switch (change.warrant().orElse(null)) {
             case null -> change.settlesAReturn() ? null : Cause.CHOSEN;
             case Warrant.Departures _ -> Cause.DEPARTURE;
-            case Confirmation _ -> null;
+            case Confirmation _, Split _ -> null;
             case Warrant.Vacancy _ -> Cause.VACANCY;
             case RecordsPolicy _ -> Cause.RECORDS_POLICY;
             case Warrant.Exemption _ -> Cause.EXEMPTION;

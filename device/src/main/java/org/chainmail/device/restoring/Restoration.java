@@ -188,7 +188,10 @@ public final class Restoration implements ActiveConversation.Restorer {
     old.state.put(old.state.view());
     old.waiters.wake();
     old.outboxInUse().ifPresent(Outbox::wake);
-    sound.forEach(next -> conversations.get(next).state.markChanged());
+    for (ConversationId next : sound) {
+      conversations.get(next).state.markChanged();
+      conversations.get(next).tellSiblings();
+    }
   }
 
   private Optional<Control.Predecessor> citationIn(ConversationId successor) {

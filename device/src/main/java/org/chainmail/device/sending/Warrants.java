@@ -13,6 +13,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.chain.RivalWards;
 import org.chainmail.device.chain.WantedRoster;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
@@ -25,10 +26,12 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.Split;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,7 @@ public record Warrants(
         .or(() -> catchUps.awaitsAdmin() ? Optional.of(Optional::empty) : Optional.empty())
         .or(() -> catchUps.cut().or(catchUps::restatement).map(Warrants::atOnce))
         .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce))
+        .or(() -> split(state).map(Warrants::atOnce))
         .or(() -> catchUps.title().filter(_ -> !awaitDecree(state)));
   }
 
@@ -196,6 +200,12 @@ public record Warrants(
         () ->
             Optional.ofNullable(devices.of(ImmutableSet.copyOf(heirs)))
                 .map(found -> vacancy.change(firstWithDevice(heirs, found))));
+  }
+
+  private Optional<Control> split(ConversationState state) {
+    return revocations.level().isAtLeast(Level.THREE)
+        ? new RivalWards(state).untold().map(Split::change)
+        : Optional.empty();
   }
 
   private Optional<Control> confirmation(ConversationState state) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
@@ -21,6 +24,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,7 +199,6 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the rivals that the newcomer is warned of")
   void someoneWhoIsInOnlyOneHalfIsWarnedToo() {
     SimulatedDevice porter = enrol("porter");
     ConversationId byHand = splitWithANewcomerWhoWrites(porter);
@@ -203,6 +206,58 @@ class OneSuccessorTest extends DisasterWard {
     assertThat(rivalsOn(porter, summaryOn(porter, byHand).successor().orElseThrow()))
         .as("the rivals that the newcomer is warned of")
         .containsExactly(newestOn(doctor));
+  }
+
+  @Test
+  void thatWarningFollowsBothHalvesThroughARestoreAndEndsWithTheOther() {
+    SimulatedDevice porter = enrol("porter");
+    List<ConversationId> both = continueOnBranchesThatHaveDemotedEachOther();
+    seat(porter, both.getFirst());
+    assertThat(summaryOn(porter, both.getFirst()).rivals())
+        .containsExactly(new Summary.Rival(both.getLast(), List.of(doctor.user())));
+
+    restore(relay.backUp());
+    both.forEach(id -> post(nurse, id, Content.of("we go on"), PATIENT));
+    ConversationId hers = summaryOn(nurse, both.getFirst()).successor().orElseThrow();
+    ConversationId his = summaryOn(nurse, both.getLast()).successor().orElseThrow();
+    assertThat(rivalsOn(porter, hers)).containsExactly(his);
+
+    doctor.run(it -> it.conversation(his).retire(it.newSendId(), SendWatcher.NONE));
+    settle();
+    assertThat(rivalsOn(porter, hers)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void everyoneIsWarnedWhileTheHalvesShareAMemberAndTheDevicesFallSilent(int seed) {
+    Random random = new Random(seed);
+    SimulatedDevice porter = enrol("porter");
+    SimulatedDevice agency = enrol("agency");
+    List<ConversationId> halves = continueOnBranchesThatHaveDemotedEachOther();
+    seat(porter, halves.getFirst());
+    List<SimulatedDevice> admins = List.of(sister, doctor);
+
+    for (int round = 0; round < 12; round++) {
+      int half = random.nextInt(2);
+      UserId user = List.of(admins.get(1 - half), nurse, agency).get(random.nextInt(3)).user();
+      Control change =
+          random.nextInt(3) == 0
+              ? new Control.Members(List.of(), List.of(new Control.Seat(user, false)))
+              : new Control.Members(List.of(user), List.of());
+      admins
+          .get(half)
+          .run(it -> it.conversation(halves.get(half)).change(change, it.newSendId(), noted()));
+      world.runFor(Duration.ofMinutes(1));
+
+      Summary hers = summaryOn(porter, halves.getFirst());
+      Set<UserId> others = doctor.view(halves.getLast()).orElseThrow().access().members().keySet();
+      assertThat(hers.rivals())
+          .as("in round %d, with %s and %s", round, hers.members().keySet(), others)
+          .hasSize(
+              others.size() < 2 || Collections.disjoint(hers.members().keySet(), others) ? 0 : 1);
+      settle();
+      assertThat(summaryOn(porter, hers.id()).head()).isEqualTo(hers.head());
+    }
   }
 
   @Test

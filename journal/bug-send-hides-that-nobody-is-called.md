@@ -12,6 +12,6 @@
 
 **Cost.** An urgent `send` waits up to 8 s for an authority that hangs.
 
-**Left.** Nobody is called until the device runs again: `WhoIsCalledTest.aCallOfWhichTheAuthorityNeverHeardCallsThoughItsSenderIsOffline` is expected to fail.
+**Left.** Nobody is called until [some member's device](bug-only-the-sender-could-state-a-call.md) runs: `WhoIsCalledTest.aCallOfWhichTheAuthorityNeverHeardCallsThoughNoMemberIsOnline` is expected to fail.
 
 **Test.** `PagerIT.aSenderIsToldToPhoneUntilTheAuthorityHasTakenTheCall`.

@@ -172,6 +172,36 @@ class PagingTest {
   }
 
   @Test
+  void aReaderCanOpenACallAndAddToItButCanSpareNobodyNorSpeakForItsAuthor() throws Exception {
+    Signer mallory = hospital.device("mallory");
+    Summons.Builder claim =
+        summons().setCaller("alice").setReporter("dan").setAsOf(1L << 50).setIndex(99);
+    ask(mallory, Wake.newBuilder().addSummonses(claim.clone().addUsers("cleo")));
+    assertThat(callsFor(hospital.device("cleo"))).map(Summons::getReporter).containsOnly("mallory");
+
+    summon("bob");
+    ask(mallory, Wake.newBuilder().addSummonses(claim.clone().setRole("@nobody")));
+    ask(mallory, Wake.newBuilder().addSummonses(claim.clone().addUsers("bob").setWithdrawn(true)));
+    ask(mallory, Wake.newBuilder().addAnswered(MESSAGE).addSettled(MESSAGE));
+
+    assertThat(callsFor(hospital.device("bob")))
+        .singleElement()
+        .matches(it -> it.getReporter().isEmpty() && it.getIndex() == 0);
+  }
+
+  @Test
+  void onlySomeoneWhoHasAPartInACallCanAddToItUnread() throws Exception {
+    summon("bob");
+    for (String adder : List.of("mallory", "bob")) {
+      Wake.Joined.Builder joined =
+          Wake.Joined.newBuilder().setConversation(summons().getConversation()).setAsOf(5);
+      ask(hospital.device(adder), Wake.newBuilder().addJoined(joined.addUsers(adder + "2")));
+    }
+
+    assertThat(report(alice).getUnwokenList()).containsExactly("bob", "bob2");
+  }
+
+  @Test
   void damagedNotesStopNeitherTheAuthorityNorOtherCalls() throws Exception {
     Signer bob = hospital.device("bob");
     summon("bob");
@@ -191,10 +221,14 @@ class PagingTest {
   }
 
   private int callsOn(Signer device) throws IOException {
+    return callsFor(device).size();
+  }
+
+  private List<Summons> callsFor(Signer device) throws IOException {
     return hospital
         .ask(device, AuthorityRequest.newBuilder().setOwnSummonses(true))
         .getSummonses()
-        .getOpenCount();
+        .getOpenList();
   }
 
   private Signer subscribed(String user) throws Exception {
@@ -207,14 +241,13 @@ class PagingTest {
   }
 
   private void summon(String... users) throws IOException {
-    ask(
-        alice,
-        Wake.newBuilder()
-            .addSummonses(
-                Summons.newBuilder()
-                    .setMessage(MESSAGE)
-                    .setConversation(Protos.bytes(ConversationId.foundedBy(0, new byte[1])))
-                    .addAllUsers(List.of(users))));
+    ask(alice, Wake.newBuilder().addSummonses(summons().addAllUsers(List.of(users))));
+  }
+
+  private static Summons.Builder summons() {
+    return Summons.newBuilder()
+        .setMessage(MESSAGE)
+        .setConversation(Protos.bytes(ConversationId.foundedBy(0, new byte[1])));
   }
 
   private void ask(Signer device, Wake.Builder wake) throws IOException {

@@ -32,6 +32,7 @@ import org.chainmail.device.wards.RotaSweep;
 import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
@@ -121,6 +122,13 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     parts.attention.onMessage();
     if (OpenCalls.concern(item) && parts.revocations.level().isAtLeast(Level.TWO)) {
       openCalls().onTold(item);
+    }
+  }
+
+  @Override
+  public void onSeated(View view, long index, List<Control.Seat> seats) {
+    if (!view.keyring().lacksNone()) {
+      openCalls().onSeatedUnread(view, index, seats);
     }
   }
 

@@ -11,6 +11,7 @@ import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.Wake;
@@ -25,6 +26,10 @@ record CallStatements(DeviceParts parts) {
       Wakes.namesOf(message).forEach(name -> statement.addAnswered(Protos.bytes(name)));
       return statement.build();
     }
+    long earlierMillis =
+        annotations.versionsOfOneCall(message).stream()
+            .mapToLong(version -> message.newsSinceMillis() - version.newsSinceMillis())
+            .reduce(0, Math::max);
     return statement
         .addSummonses(
             Summons.newBuilder()
@@ -34,12 +39,34 @@ record CallStatements(DeviceParts parts) {
                 .setCaller(message.author().name())
                 .setAsOf(position(message.conversation(), newest(message.conversation()).shown()))
                 .setAgeMs(ageMillis)
+                .setEarlierMs(earlierMillis)
+                .setSend(Protos.bytes(Wakes.namesOf(message).getLast()))
+                .setReporter(mayReport() ? parts.user().name() : "")
                 .addAllUsers(Lists.transform(call.named(), UserId::name))
                 .setRole(call.role().map(UserId::name).orElse(""))
                 .addAllBound(
                     call.role().isEmpty() ? List.of() : Lists.transform(call.bound(), UserId::name))
                 .setOverdue(call.escalated()))
         .build();
+  }
+
+  /** Whether the authority opens a call on a reader's word. */
+  boolean mayReport() {
+    return parts.revocations.level().isAtLeast(Level.THREE);
+  }
+
+  /** For a device that cannot read the calls which newcomers may owe an answer. */
+  Wake joined(ConversationId part, long index, List<UserId> newcomers) {
+    List<ConversationId> ward = new ConversationHistory(part, parts).parts();
+    Wake.Builder statement = Wake.newBuilder();
+    for (int i = 0; i <= ward.indexOf(part); i++) {
+      statement.addJoined(
+          Wake.Joined.newBuilder()
+              .setConversation(Protos.bytes(ward.get(i)))
+              .setAsOf(CallState.position(ward.indexOf(part) - i, index))
+              .addAllUsers(Lists.transform(newcomers, UserId::name)));
+    }
+    return statement.build();
   }
 
   /** Whoever yet acknowledges an earlier version of a call on a role will owe this an answer. */

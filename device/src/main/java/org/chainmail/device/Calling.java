@@ -94,7 +94,7 @@ record Calling(
 
   private void summon(Wakes wakes, Place place, Hash entry, List<Hash> replaced) {
     Wake.Builder more =
-        Wake.newBuilder().addSummonses(called.summons(place.part(), place.index(), entry));
+        Wake.newBuilder().addSummonses(called.summons(place.part(), place.index(), entry, send));
     replaced.forEach(version -> more.addAnswered(Protos.bytes(version)));
     addAtLevelTwo(wakes, more.build());
   }

@@ -9,7 +9,6 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.CallState;
-import org.chainmail.client.people.Person;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
@@ -53,10 +52,16 @@ record CallsOnUser(DeviceParts parts) {
     if (call.getCaller().isEmpty() || hasLeft(call) || messageOf(call).isPresent()) {
       return;
     }
-    Person caller = parts.loadedColleagues().of(List.of(new UserId(call.getCaller()))).getFirst();
+    // The authority can vouch only for who told it.
+    boolean isReported = !call.getReporter().isEmpty();
+    UserId teller = new UserId(isReported ? call.getReporter() : call.getCaller());
+    String what =
+        isReported
+            ? "'s device called you to an urgent message"
+            : " called you urgently, with a message";
     String text =
-        "%s called you urgently, with a message that had not reached this device. If you cannot see it, phone them."
-            .formatted(caller.label());
+        "%s%s that had not reached this device. If you cannot see it, phone them."
+            .formatted(parts.loadedColleagues().of(List.of(teller)).getFirst().label(), what);
     parts.listeners.notice(
         new Notice(
             Protos.hash(call.getMessage()).toString(),

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
@@ -17,21 +18,25 @@ import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 
 /**
  * Decides when the authority is told the state of this shift's open calls. The user's own are
  * stated after each change, and now and then in case the authority has lost them. Other people's
- * are stated when this device adds someone, since their authors may be offline.
+ * authors may be offline, so theirs are stated when more may owe an answer, and now and then by a
+ * few of their readers.
  */
 final class OpenCalls implements Wakes.Statements {
   private static final String NOTE = "open-calls";
@@ -44,6 +49,13 @@ final class OpenCalls implements Wakes.Statements {
 
   private static final long SOONEST_AGAIN_MILLIS = 30_000;
   private static final long LATEST_AGAIN_MILLIS = 300_000;
+
+  /** For someone else's call that is over. It stays listed, since the authority may yet name it. */
+  private static final long NEVER = 1L << 61;
+
+  /** About so many members state another's call in each round, however large the ward. */
+  private static final int READERS_IN_A_ROUND = 8;
+
   private static final int MOST_AT_ONCE = 100;
   private static final int MOST_BYTES_AT_ONCE = 128 << 10;
 
@@ -70,6 +82,10 @@ final class OpenCalls implements Wakes.Statements {
       return new Watched(place, sinceMillis, own, pressing, atMillis);
     }
 
+    boolean isAtRest() {
+      return !pressing && dueMillis == NEVER;
+    }
+
     /** A longer wait than any that is set means that the clock has been put back. */
     long waitMillis(long now) {
       return pressing || dueMillis - now > LATEST_AGAIN_MILLIS ? 0 : Math.max(0, dueMillis - now);
@@ -80,7 +96,6 @@ final class OpenCalls implements Wakes.Statements {
   private final CallStatements statements;
   private final Task task;
   private final Map<ConversationId, ConversationReading> readings = new HashMap<>();
-  private final Set<ConversationId> searched = new HashSet<>();
 
   /** For those that have not changed since, so that saying it again reads and asks nothing. */
   private final Map<Place, Wake> lastStated = new HashMap<>();
@@ -95,7 +110,7 @@ final class OpenCalls implements Wakes.Statements {
   }
 
   static boolean areWatched(DeviceStore store) {
-    return stored(store).stream().anyMatch(it -> it.own || it.pressing);
+    return stored(store).stream().anyMatch(it -> !it.isAtRest());
   }
 
   /** The conversations in which others have lately called. */
@@ -145,13 +160,17 @@ final class OpenCalls implements Wakes.Statements {
             && !change.newcomers().isEmpty()
             && change.cause() == MembershipChange.Cause.CHOSEN;
     List<ConversationId> ward = new ConversationHistory(item.conversation(), parts).parts();
-    if (isOwnAct && adds && item.index() > 0 && searched.add(item.conversation())) {
-      watchUnlistedBefore(item);
+    boolean isWithRole =
+        parts.conversations.get(item.conversation()).state.view().access().role().isPresent();
+    if (isOwnAct && adds && item.index() > 0) {
+      lookBehind((MembershipChange) item);
     }
     if (!isNewCall(item)) {
+      lastStated.keySet().removeIf(place -> ward.contains(place.part()));
+      // With a role, an answer to one version binds its author to the next.
       change(
           it ->
-              ward.contains(it.place.part()) && (it.own || (isOwnAct && adds))
+              ward.contains(it.place.part()) && (it.own || adds || (isWithRole && !it.isAtRest()))
                   ? changed(it, isOwnAct)
                   : it);
     }
@@ -160,15 +179,33 @@ final class OpenCalls implements Wakes.Statements {
     }
   }
 
-  /** A store of 0.5.0 holds calls, and no list of them. */
-  private void watchUnlistedBefore(Item addition) {
+  /** For calls that are not listed: they lie further back, or the store is of 0.5.0. */
+  private void lookBehind(MembershipChange addition) {
     var part = parts.conversations.get(addition.conversation());
     long from = Math.max(part.state.view().origin().oldest(), addition.index() - ENTRIES_SEARCHED);
+    List<Message> before =
+        part.timeline().stored(from, addition.index() - 1).map(Item::messagesIn).orElse(List.of());
     Set<Place> listed = new HashSet<>(stored(parts.store).stream().map(Watched::place).toList());
-    part.timeline().stored(from, addition.index() - 1).stream()
-        .flatMap(items -> Item.messagesIn(items).stream())
+    before.stream()
         .filter(it -> mayCall(it) && !listed.contains(Place.of(it)))
         .forEach(it -> watch(it, /* pressing= */ true));
+    boolean seesTheStart =
+        from == 0 && new ConversationHistory(addition.conversation(), parts).parts().size() == 1;
+    if (!seesTheStart && before.stream().noneMatch(it -> isOld(it.newsSinceMillis()))) {
+      onSeatedUnread(part.state.view(), addition.index(), addition.added());
+    }
+  }
+
+  /** This device has added people where there may be calls that it has not read. */
+  void onSeatedUnread(View view, long index, List<Control.Seat> seats) {
+    List<UserId> called =
+        seats.stream()
+            .filter(seat -> seat.admin() || view.access().role().isEmpty())
+            .map(Control.Seat::user)
+            .toList();
+    if (!called.isEmpty() && parts.revocations.level().isAtLeast(Level.TWO)) {
+      parts.background.wakes().add(statements.joined(view.id(), index, called));
+    }
   }
 
   private static boolean isNewCall(Item item) {
@@ -180,13 +217,10 @@ final class OpenCalls implements Wakes.Statements {
   void watch(Message message, boolean pressing) {
     long now = now();
     boolean own = message.author().equals(parts.user());
+    long since = Math.min(message.newsSinceMillis(), now);
     Watched fresh =
         new Watched(
-            Place.of(message),
-            Math.min(message.newsSinceMillis(), now),
-            own,
-            pressing,
-            now + SOONEST_AGAIN_MILLIS);
+            Place.of(message), since, own, pressing, (own ? now : since) + SOONEST_AGAIN_MILLIS);
     if (isOld(fresh)) {
       return;
     }
@@ -200,8 +234,10 @@ final class OpenCalls implements Wakes.Statements {
     lastStated.remove(fresh.place);
     beingStated.remove(fresh.place);
     save(all);
-    if (own) {
+    if (own || pressing) {
       task.inNextStep();
+    } else {
+      task.in(fresh.waitMillis(now));
     }
   }
 
@@ -223,6 +259,7 @@ final class OpenCalls implements Wakes.Statements {
     long now = now();
     Wake.Builder all = Wake.newBuilder();
     Set<Watched> needless = new HashSet<>();
+    Map<Watched, Watched> passed = new HashMap<>();
     int bytes = 0;
     beingStated.clear();
     for (Watched watched : mostPressingFirst()) {
@@ -232,24 +269,45 @@ final class OpenCalls implements Wakes.Statements {
         task.in(watched.waitMillis(now));
       } else if (!watched.pressing && !parts.readiness.isCaughtUp()) {
         task.in(GATHERING_MILLIS); // It may have been answered meanwhile.
+      } else if (!watched.own && !watched.pressing && !hasTurnAt(watched)) {
+        passed.put(watched, rested(watched));
+        task.in(rested(watched).waitMillis(now));
       } else if (beingStated.size() < MOST_AT_ONCE && bytes < MOST_BYTES_AT_ONCE) {
         Wake statement = state(watched);
         all.mergeFrom(statement);
         bytes += statement.getSerializedSize();
         if (!beingStated.containsKey(watched.place)) {
-          needless.add(watched);
+          ended(watched)
+              .ifPresentOrElse(it -> passed.put(watched, it), () -> needless.add(watched));
         }
       }
     }
-    if (!needless.isEmpty()) {
-      save(stored(parts.store).stream().filter(it -> !needless.contains(it)).toList());
+    if (!needless.isEmpty() || !passed.isEmpty()) {
+      save(
+          stored(parts.store).stream()
+              .filter(it -> !needless.contains(it))
+              .map(it -> passed.getOrDefault(it, it))
+              .toList());
     }
     return all.build();
   }
 
+  /** By lot, and the same for each try within a round. */
+  private boolean hasTurnAt(Watched watched) {
+    Encoder lot = new Encoder().hash(parts.setup.signer().certificate().id());
+    watched.write(lot);
+    View view = parts.store.view(watched.place.part());
+    int members = view == null ? 1 : Math.max(1, view.access().members().size());
+    return (Hash.digest(lot.toBytes()).a() >>> 1) % members < READERS_IN_A_ROUND;
+  }
+
+  private static Optional<Watched> ended(Watched watched) {
+    return watched.own ? Optional.empty() : Optional.of(watched.due(false, NEVER));
+  }
+
   private List<Watched> mostPressingFirst() {
     return stored(parts.store).stream()
-        .filter(it -> it.own || it.pressing)
+        .filter(it -> it.own || it.pressing || (statements.mayReport() && !it.isAtRest()))
         .sorted(Comparator.comparingLong(it -> it.pressing ? 0 : it.dueMillis))
         .toList();
   }
@@ -283,6 +341,9 @@ final class OpenCalls implements Wakes.Statements {
     }
 
     Wake statement = statements.of(message, annotations, ageMillis);
+    if (!watched.own && statement.getSummonsesCount() + statement.getCallsCount() == 0) {
+      return Wake.getDefaultInstance();
+    }
     beingStated.put(watched.place, statement.getSummonsesCount() == 0);
     lastStated.put(watched.place, statement);
     return statement;
@@ -293,8 +354,12 @@ final class OpenCalls implements Wakes.Statements {
     if (!beingStated.isEmpty()) {
       save(
           stored(parts.store).stream()
-              .filter(it -> !beingStated.getOrDefault(it.place, false))
               .map(it -> beingStated.containsKey(it.place) ? rested(it) : it)
+              .flatMap(
+                  it ->
+                      beingStated.getOrDefault(it.place, false)
+                          ? ended(it).stream()
+                          : Stream.of(it))
               .toList());
       beingStated.clear();
     }
@@ -310,7 +375,11 @@ final class OpenCalls implements Wakes.Statements {
   }
 
   private boolean isOld(Watched watched) {
-    return now() - watched.sinceMillis > RecentMessages.SHIFT.toMillis();
+    return isOld(watched.sinceMillis);
+  }
+
+  private boolean isOld(long sinceMillis) {
+    return now() - sinceMillis > RecentMessages.SHIFT.toMillis();
   }
 
   private long now() {

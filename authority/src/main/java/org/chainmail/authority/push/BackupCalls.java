@@ -35,6 +35,9 @@ final class BackupCalls {
 
   private static final int OPEN_PER_USER = 100;
 
+  /** Two statements of one age differ by a little, which is not worth a write. */
+  private static final long JITTER_MILLIS = 5000;
+
   private record Call(UserId role, Hash message) {
     Encoder encode() {
       return new Encoder().name(role.name()).hash(message);
@@ -54,22 +57,40 @@ final class BackupCalls {
     }
   }
 
-  private record Open(Call call, UserId caller, long dueMillis, Woken woken) {
+  /** {@code reporter} is a reader on whose word it was opened. */
+  private record Open(
+      Call call, UserId caller, long dueMillis, Woken woken, Optional<UserId> reporter) {
+    Open(Call call, UserId caller, long dueMillis) {
+      this(call, caller, dueMillis, Woken.NOBODY, Optional.empty());
+    }
+
     static Open read(Decoder in) {
       return new Open(
           new Call(UserId.read(in), in.hash()),
           UserId.read(in),
           in.u64(),
-          in.hasMore() ? new Woken(in.list(UserId::read), in.list(UserId::read)) : Woken.NOBODY);
+          in.hasMore() ? new Woken(in.list(UserId::read), in.list(UserId::read)) : Woken.NOBODY,
+          in.hasMore() ? Optional.of(UserId.read(in)) : Optional.empty());
     }
 
     byte[] encode() {
       Encoder out = call.encode().name(caller.name()).u64(dueMillis);
-      return out.list(woken.first, UserId::write).list(woken.next, UserId::write).toBytes();
+      out.list(woken.first, UserId::write).list(woken.next, UserId::write);
+      reporter.ifPresent(it -> it.write(out));
+      return out.toBytes();
     }
 
     Open with(Woken others) {
-      return new Open(call, caller, dueMillis, others);
+      return new Open(call, caller, dueMillis, others, reporter);
+    }
+
+    Open dueBy(long millis) {
+      return new Open(call, caller, Math.min(dueMillis, millis), woken, reporter);
+    }
+
+    /** A reader could name anyone as the caller, so that spares nobody. */
+    UserId spared() {
+      return reporter.isEmpty() ? caller : call.role;
     }
   }
 
@@ -112,11 +133,10 @@ final class BackupCalls {
       case OPENED -> open(asker, call.role, call.message, ageMillis);
       case PASSED_ON -> {
         // The asker may be the backup's own desktop, with nobody at it.
-        wake.accept(open == null ? call.role : open.caller, duty.nextCalled());
+        wake.accept(open == null ? call.role : open.spared(), duty.nextCalled());
         if (open != null && hasSay) {
-          long dueMillis = Math.min(open.dueMillis, clock.millis());
           Woken woken = new Woken(open.woken.first, duty.nextCalled());
-          keep(new Open(call, open.caller, dueMillis, woken));
+          keep(open.dueBy(clock.millis()).with(woken));
         }
       }
       case CORRECTED -> {
@@ -140,7 +160,7 @@ final class BackupCalls {
     if (ended.getIfPresent(replacement) == null
         && (known == null
             || (known.caller.equals(corrected.caller) && known.dueMillis > corrected.dueMillis))) {
-      keep(new Open(replacement, corrected.caller, corrected.dueMillis, Woken.NOBODY));
+      keep(new Open(replacement, corrected.caller, corrected.dueMillis));
     }
   }
 
@@ -151,7 +171,7 @@ final class BackupCalls {
       return;
     }
     long dueMillis = clock.millis() + 1000L * duty.rota().patienceSeconds() - ageMillis;
-    Open open = calls.getOrDefault(call, new Open(call, caller, dueMillis, Woken.NOBODY));
+    Open open = calls.getOrDefault(call, new Open(call, caller, dueMillis));
     Woken called = calledFor(open, duty);
     wake.accept(caller, called.beyond(Woken.NOBODY));
     if (calls.containsKey(call) || makeRoomFor(caller)) {
@@ -159,8 +179,9 @@ final class BackupCalls {
     }
   }
 
-  /** For a caller who says that it is still open. Only those who have yet to be woken will be. */
-  void keepOpen(UserId caller, UserId role, Hash message, long ageMillis, boolean overdue)
+  /** For someone who says that it is still open. Only those who have yet to be woken will be. */
+  void keepOpen(
+      UserId asker, UserId caller, UserId role, Hash message, long ageMillis, boolean overdue)
       throws IOException {
     Call call = new Call(role, message);
     Duty duty = dutyOf(call).orElse(null);
@@ -169,17 +190,27 @@ final class BackupCalls {
     if (duty == null || ended.getIfPresent(call) != null) {
       return;
     }
-    if (open == null && madeBy(caller).size() < OPEN_PER_USER) {
-      long left = overdue ? 0 : 1000L * duty.rota().patienceSeconds() - ageMillis;
-      keep(new Open(call, caller, now + left, Woken.NOBODY));
-    } else if (open != null && open.caller.equals(caller) && overdue && open.dueMillis > now) {
-      keep(new Open(call, caller, now, open.woken));
+    long due = overdue ? now : now + 1000L * duty.rota().patienceSeconds() - ageMillis;
+    Optional<UserId> reporter = Optional.of(asker).filter(it -> !it.equals(caller));
+    if (open == null) {
+      if ((reporter.isEmpty() ? madeBy(caller) : reportedBy(asker)).size() < OPEN_PER_USER) {
+        keep(new Open(call, caller, due, Woken.NOBODY, reporter));
+      }
+    } else if ((open.caller.equals(asker) || duty.lists(asker))
+        && open.dueMillis > Math.max(now, due + (overdue ? 0 : JITTER_MILLIS))) {
+      keep(open.dueBy(due));
     }
     review(call);
   }
 
   private List<Open> madeBy(UserId caller) {
-    return calls.values().stream().filter(it -> it.caller.equals(caller)).toList();
+    return calls.values().stream()
+        .filter(it -> it.caller.equals(caller) && it.reporter.isEmpty())
+        .toList();
+  }
+
+  private List<Open> reportedBy(UserId reader) {
+    return calls.values().stream().filter(it -> it.reporter.equals(Optional.of(reader))).toList();
   }
 
   /** A call that has gone on to the backup gives way to one that has not. */
@@ -247,7 +278,7 @@ final class BackupCalls {
     }
     Woken called = dutyOf(call).map(duty -> calledFor(open, duty)).orElse(open.woken);
     if (!called.equals(open.woken)) {
-      wake.accept(open.caller, called.beyond(open.woken));
+      wake.accept(open.spared(), called.beyond(open.woken));
       keep(open.with(called));
     }
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,8 +23,6 @@ import org.chainmail.authority.notes.Notes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Limits;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
@@ -89,7 +88,8 @@ public final class Summoner {
       Open open = new Open(Summons.parseFrom(note));
       // A damaged login would otherwise fail every review.
       var _ = Stream.concat(open.named(), open.role().stream()).toList();
-      var _ = logins(open.summons.getBoundList());
+      var _ = Restatements.logins(open.summons.getBoundList());
+      var _ = List.of(open.voucher(), open.send());
       return open;
     }
 
@@ -100,6 +100,19 @@ public final class Summoner {
 
     Optional<UserId> role() {
       return Optional.of(summons.getRole()).filter(it -> !it.isEmpty()).map(UserId::new);
+    }
+
+    boolean isReported() {
+      return !summons.getReporter().isEmpty();
+    }
+
+    /** Whose limits and turns it uses, so that nobody can use up another's. */
+    UserId voucher() {
+      return isReported() ? new UserId(summons.getReporter()) : caller;
+    }
+
+    Optional<Hash> send() {
+      return Optional.of(summons.getSend()).filter(it -> !it.isEmpty()).map(Protos::hash);
     }
 
     /** With the caller, so that nobody can take a message's place by opening it first. */
@@ -119,7 +132,7 @@ public final class Summoner {
 
   private final SetMultimap<Hash, Hash> factsByMessage = LinkedHashMultimap.create();
   private final SetMultimap<Hash, Open> byMessage = LinkedHashMultimap.create();
-  private final SetMultimap<UserId, Open> byCaller = LinkedHashMultimap.create();
+  private final SetMultimap<UserId, Open> byVoucher = LinkedHashMultimap.create();
   private final Map<UserId, Long> wokenMillis = new HashMap<>();
 
   /** By id, the message of each page that has yet to be answered by the gateway. */
@@ -145,7 +158,7 @@ public final class Summoner {
     facts = notebook.notes("summoned");
     for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
       byMessage.put(open.message, open);
-      byCaller.put(open.caller, open);
+      byVoucher.put(open.voucher(), open);
     }
     var _ = new SoundNotes<>("summoned", facts, Protos::hash).all();
     facts.all().forEach((key, message) -> factsByMessage.put(Protos.hash(message), key));
@@ -157,18 +170,44 @@ public final class Summoner {
     means.wake(asker, List.copyOf(toWake));
     takeCallsOnRoles(asker, asked);
     onRoles.withdraw(asker, Set.copyOf(Protos.hashes(asked.getSettledList())));
+    for (Hash message : Protos.hashes(asked.getAnsweredList())) {
+      answer(asker, message);
+    }
+    for (Summons stated : asked.getSummonsesList()) {
+      List<UserId> called = state(asker, Restatements.checked(asker, stated));
+      means.wake(asker, called.stream().filter(toWake::add).toList());
+    }
+    for (Wake.Joined joined : asked.getJoinedList()) {
+      means.wake(asker, add(asker, joined).stream().filter(toWake::add).toList());
+    }
+    // Last, since a message takes over the pages of its send.
     for (Hash send : Protos.hashes(asked.getSettledList())) {
       Optional<Open> unsettled = of(asker, send);
       if (unsettled.isPresent()) {
         end(unsettled.get());
       }
     }
-    for (Hash message : Protos.hashes(asked.getAnsweredList())) {
-      answer(asker, message);
+  }
+
+  /** Only for calls that the asker has a part in, or a stranger could add herself and see them. */
+  private List<UserId> add(UserId asker, Wake.Joined joined) throws IOException {
+    ByteString conversation = Protos.bytes(Protos.conversation(joined.getConversation()));
+    List<UserId> called = new ArrayList<>();
+    for (Open open : byMessage.values()) {
+      if (open.summons.getConversation().equals(conversation)
+          && open.summons.getIndex() < joined.getAsOf()
+          && open.role().isEmpty()
+          && (open.caller.equals(asker)
+              || mayCall(open, asker)
+              || hasAnswered(open.message, asker))) {
+        Set<UserId> before = Set.copyOf(silentIn(open));
+        if (!before.isEmpty()) {
+          replace(open, Restatements.joined(open.summons, joined));
+          silentIn(open).stream().filter(user -> !before.contains(user)).forEach(called::add);
+        }
+      }
     }
-    for (Summons stated : asked.getSummonsesList()) {
-      means.wake(asker, state(asker, checked(asker, stated)).stream().filter(toWake::add).toList());
-    }
+    return called;
   }
 
   /** A request can come late, so it spares whoever has answered all that it calls them for. */
@@ -192,7 +231,9 @@ public final class Summoner {
   /** One that comes late has used up some of its patience, and may have been answered. */
   private void takeCallsOnRoles(UserId asker, Wake asked) throws IOException {
     Map<ByteString, Long> ages = new HashMap<>();
-    asked.getSummonsesList().forEach(it -> ages.merge(it.getMessage(), ageOf(it), Math::max));
+    asked
+        .getSummonsesList()
+        .forEach(it -> ages.merge(it.getMessage(), patienceUsedBy(it), Math::max));
     Set<Wake.Call> told = new HashSet<>(asked.getCallsList());
     for (Wake.Call call : asked.getCallsList()) {
       if (call.getStage() != Wake.Call.Stage.OPENED
@@ -202,8 +243,8 @@ public final class Summoner {
     }
   }
 
-  private static long ageOf(Summons stated) {
-    return Math.clamp(stated.getAgeMs(), 0, SHIFT.toMillis());
+  private static long patienceUsedBy(Summons stated) {
+    return Math.clamp(stated.getAgeMs() + stated.getEarlierMs(), 0, SHIFT.toMillis());
   }
 
   /** For a message whose hash is unknown. The call goes by its send, until that is settled. */
@@ -224,30 +265,6 @@ public final class Summoner {
     var _ = state(caller, summons.build());
   }
 
-  private static Summons checked(UserId asker, Summons stated) {
-    MalformedException.requireAtMost(
-        Math.max(stated.getUsersCount(), stated.getBoundCount()),
-        Limits.MEMBERS,
-        "the number of people to call");
-    return Summons.newBuilder()
-        .setMessage(Protos.bytes(Protos.hash(stated.getMessage())))
-        .setConversation(Protos.bytes(Protos.conversation(stated.getConversation())))
-        .setIndex(Protos.index(stated.getIndex()))
-        .addAllUsers(logins(stated.getUsersList()))
-        .addAllBound(logins(stated.getBoundList()))
-        .setRole(stated.getRole().isEmpty() ? "" : new UserId(stated.getRole()).name())
-        .setCaller((stated.getCaller().isEmpty() ? asker : new UserId(stated.getCaller())).name())
-        .setAsOf(Math.max(0, stated.getAsOf()))
-        .setAgeMs(ageOf(stated))
-        .setOverdue(stated.getOverdue())
-        .setWithdrawn(stated.getWithdrawn())
-        .build();
-  }
-
-  private static List<String> logins(List<String> given) {
-    return given.stream().map(user -> new UserId(user).name()).toList();
-  }
-
   /** Gives those whom it begins to call by name. */
   private List<UserId> state(UserId asker, Summons stated) throws IOException {
     Open fresh =
@@ -257,20 +274,31 @@ public final class Summoner {
     Set<UserId> before = open == null ? Set.of() : Set.copyOf(silentIn(open));
     if (open != null) {
       if (!stated.getWithdrawn() || mayCall(open, asker)) {
-        replace(open, Restatements.merge(open.summons, asker, stated));
+        replace(open, Restatements.merge(open.summons, asker, fresh.summons));
       }
-    } else if (isCallers && !hasAnswered(fresh.message, asker) && makeRoomFor(fresh)) {
+    } else if (!stated.getWithdrawn()
+        && (isCallers || fresh.isReported())
+        && !hasAnswered(fresh.message, fresh.caller)
+        && makeRoomFor(fresh)) {
       open = fresh;
+      open.summons = isCallers ? fresh.summons : Restatements.reported(fresh.summons);
       open.wokenMillis = clock.millis();
       summonses.put(open.key(), open.summons.toByteString());
       byMessage.put(open.message, open);
-      byCaller.put(asker, open);
+      byVoucher.put(asker, open);
     } else {
       return List.of();
     }
-    if (isCallers && open.role().isPresent() && stated.getAsOf() > 0) {
+    if ((isCallers || (open.isReported() && fresh.isReported()))
+        && fresh.role().isPresent()
+        && stated.getAsOf() > 0) {
       onRoles.keepOpen(
-          asker, open.role().get(), open.message, stated.getAgeMs(), stated.getOverdue());
+          asker,
+          open.caller,
+          fresh.role().get(),
+          open.message,
+          patienceUsedBy(stated),
+          stated.getOverdue());
     }
     for (UserId user : open.named().toList()) {
       if (hasAnswered(open.message, user)) {
@@ -278,20 +306,42 @@ public final class Summoner {
       }
     }
     Set<UserId> now = Set.copyOf(silentIn(open));
+    if (isCallers) {
+      for (UserId user : silentIn(open)) {
+        if (unsettledOf(open).filter(it -> isPaged(it, user)).isPresent()) {
+          note(Fact.PAGED.key(open.message, user), open.message);
+        }
+      }
+    }
     return open.named().filter(user -> now.contains(user) && !before.contains(user)).toList();
   }
 
-  /** Most restatements change nothing but the position, which is not worth a write. */
+  /** The call that still goes by this one's send. */
+  private Optional<Open> unsettledOf(Open open) {
+    return open.send()
+        .flatMap(send -> of(open.caller, send))
+        .filter(it -> it.summons.getConversation().isEmpty());
+  }
+
+  private boolean isPaged(Open open, UserId user) {
+    return factsByMessage.containsEntry(open.message, Fact.PAGED.key(open.message, user));
+  }
+
   private void replace(Open open, Summons next) throws IOException {
-    if (!next.toBuilder().setAsOf(open.summons.getAsOf()).build().equals(open.summons)) {
+    if (!Restatements.callAlike(open.summons, next)) {
       summonses.put(open.key(), next.toByteString());
     }
+    byVoucher.remove(open.voucher(), open);
     open.summons = next;
+    byVoucher.put(open.voucher(), open);
   }
 
   /** One that calls nobody gives way, or else one that is older. */
   private boolean makeRoomFor(Open fresh) throws IOException {
-    Set<Open> own = byCaller.get(fresh.caller);
+    List<Open> own =
+        byVoucher.get(fresh.voucher()).stream()
+            .filter(it -> it.isReported() == fresh.isReported())
+            .toList();
     if (own.size() < OPEN_PER_CALLER) {
       return true;
     }
@@ -357,7 +407,7 @@ public final class Summoner {
         if (wakes) {
           open.wokenMillis = now;
           means.wakeAgain(
-              open.caller,
+              open.voucher(),
               silent.stream().filter(it -> wokenMillis.putIfAbsent(it, now) == null).toList());
         }
         if (pages) {
@@ -370,8 +420,13 @@ public final class Summoner {
 
   private void page(Open open, UserId user) {
     Hash id = Fact.PAGED.key(open.message, user);
-    if (!factsByMessage.containsEntry(open.message, id) && paging.put(id, open.message) == null) {
-      means.page(open.caller, user, id);
+    if (!isPaged(open, user)
+        && unsettledOf(open)
+            .filter(
+                it -> isPaged(it, user) || (mayCall(it, user) && !hasAnswered(it.message, user)))
+            .isEmpty()
+        && paging.put(id, open.message) == null) {
+      means.page(open.voucher(), user, id);
     }
   }
 
@@ -408,6 +463,7 @@ public final class Summoner {
                 .setConversation(open.summons.getConversation())
                 .setIndex(open.summons.getIndex())
                 .setCaller(open.caller.name())
+                .setReporter(open.summons.getReporter())
                 .setOverdue(
                     open.role().filter(role -> onRoles.isOverdue(role, open.message)).isPresent()));
       }
@@ -451,7 +507,7 @@ public final class Summoner {
   private void end(Open open) throws IOException {
     summonses.remove(open.key());
     byMessage.remove(open.message, open);
-    byCaller.remove(open.caller, open);
+    byVoucher.remove(open.voucher(), open);
     if (!byMessage.containsKey(open.message)) {
       for (Hash fact : factsByMessage.removeAll(open.message)) {
         facts.remove(fact);

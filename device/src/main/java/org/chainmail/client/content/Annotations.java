@@ -346,10 +346,14 @@ public final class Annotations {
    * had.
    */
   public synchronized boolean isEscalated(Message message) {
+    return versionsOfOneCall(message).stream().anyMatch(this::isPassedOn);
+  }
+
+  /** Those that share a role's patience, from this one back. Empty unless it calls a role. */
+  public synchronized List<Message> versionsOfOneCall(Message message) {
+    List<Message> versions = new ArrayList<>();
     for (Message version = callsRole(message) ? message : null; version != null; ) {
-      if (isPassedOn(version)) {
-        return true;
-      }
+      versions.add(version);
       Message correction = version;
       version =
           predecessorOf(version)
@@ -357,7 +361,7 @@ public final class Annotations {
               .filter(it -> !wasAnsweredBefore(it, correction))
               .orElse(null);
     }
-    return false;
+    return versions;
   }
 
   private boolean isPassedOn(Message call) {

@@ -62,6 +62,9 @@ public final class ActiveConversation
 
     void onUrgent(Message message, Access access);
 
+    /** For this device's own change, of which it is not told while it has no key. */
+    void onSeated(View view, long index, List<Control.Seat> seats);
+
     Restorer restorer();
 
     /** Whether the device has taken in all that the relay lists. */
@@ -307,6 +310,10 @@ public final class ActiveConversation
         if (stored.entry().header().kind() == Kind.ERASE
             && Control.of(stored.entry()) instanceof Control.EraseEarlier order) {
           device.features().onErasureOrdered(stored, order.part());
+        } else if (stored.entry().header().kind() == Kind.MEMBERS
+            && Control.of(stored.entry()) instanceof Control.Members change
+            && change.warrant().isEmpty()) {
+          device.features().onSeated(state.view(), stored.index(), change.added());
         }
       }
     }

@@ -50,11 +50,12 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
   /**
    * Keeps a saved urgent message calling until this device can show it, and so state it in full.
    */
-  public Summons summons(ConversationId part, long index, Hash entry) {
+  public Summons summons(ConversationId part, long index, Hash entry, SendId send) {
     return Summons.newBuilder()
         .setMessage(Protos.bytes(entry))
         .setConversation(Protos.bytes(part))
         .setIndex(index)
+        .setSend(Protos.bytes(Wakes.nameOf(send)))
         .addAllUsers(users().stream().map(UserId::name).toList())
         .setRole(roleCalled().map(UserId::name).orElse(""))
         .build();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Notice;
 import org.chainmail.client.SendId;
@@ -207,6 +208,7 @@ class WhoIsCalledTest extends DisasterWard {
   @Test
   void aCallThatGoesByItsSendEndsAtAnAnswerOrAtALookIfItNeverLanded() throws IOException {
     Message call = call(ward, Content.of("Bed 4").asUrgent());
+    acknowledge(doctor, call);
     suspend(sister);
     paging.loseOpenCalls();
     Hash landed = Wakes.namesOf(call).getLast();
@@ -216,7 +218,7 @@ class WhoIsCalledTest extends DisasterWard {
 
     look(nurse);
     settle();
-    assertThat(paging.calling(nurse.user())).containsExactly(landed);
+    assertThat(paging.calling(nurse.user())).contains(landed).isSubsetOf(landed, call.hash());
     assertThat(now(nurse, DeviceCore::notices))
         .map(Notice::kind)
         .containsExactly(Notice.Kind.CALLED);
@@ -292,7 +294,6 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "called while the sender is offline")
   void aCallOutlastsTheLossOfTheAuthoritysNotesThoughItsSenderIsOffline() {
     call(ward, Content.of("Bed 4").asUrgent());
     suspend(sister);
@@ -343,7 +344,6 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "called while the sender is offline")
   void aCallOfWhichTheAuthorityNeverHeardCallsThoughItsSenderIsOffline() {
     callUnheard(ward);
     world.runFor(Duration.ofMinutes(5));
@@ -352,7 +352,6 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "called after the addition")
   void aNewcomerIsCalledThoughTheDeviceThatAddsHerHasNoKey() {
     call(ward, Content.of("Bed 4").asUrgent());
     suspend(sister, doctor, nurse);
@@ -365,14 +364,85 @@ class WhoIsCalledTest extends DisasterWard {
     assertThat(calledSoon()).as("called after the addition").contains(locum.user());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerThatCrossesACorrectionIsCalledForThatThoughTheSenderIsOffline(boolean isLast) {
+    Message first = call(thread, Content.of("digoxin 5 mg").asUrgent());
+    Message second = call(thread, Content.of("digoxin 0.5 mg").correcting(first));
+    suspend(sister, locum);
+    if (isLast) {
+      acknowledge(doctor, second);
+    }
+    suspend(doctor);
+    paging.woken.clear();
+
+    acknowledge(nurse, first);
+    suspend(nurse);
+    assertThat(paging.woken).containsExactly(nurse.user());
+    wake(doctor);
+    acknowledge(doctor, second);
+
+    assertThat(calledSoon()).containsOnly(nurse.user());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatWasSentAndCorrectedUnheardGoesToTheBackupOnTime(boolean byAReader) {
+    suspend(nurse, locum);
+    List.of(sister, doctor).forEach(it -> it.setLie(ServerRole.AUTHORITY, _ -> List.of()));
+    long sentMillis = world.millis();
+    Message first = call(thread, Content.of("digoxin 5 mg").asUrgent());
+    world.runFor(Duration.ofSeconds(40));
+    call(thread, Content.of("digoxin 0.5 mg").correcting(first));
+    List.of(sister, doctor).forEach(it -> it.machine().kill());
+    paging.loseOpenCalls();
+    paging.woken.clear();
+    SimulatedDevice teller = byAReader ? doctor : sister;
+    teller.setLie(ServerRole.AUTHORITY, List::of);
+    teller.start();
+    world.runFor(Duration.ofSeconds(30));
+    suspend(teller);
+    assertThat(paging.woken).containsOnly(doctor.user());
+
+    world.runFor(PATIENCE.plusSeconds(10).minusMillis(world.millis() - sentMillis));
+
+    assertThat(paging.woken).contains(nurse.user());
+  }
+
+  @Test
+  void someoneWhoWasPagedForASendIsNotPagedAgainForItsMessage() throws IOException {
+    suspend(doctor);
+    Message call = callUnheard(ward);
+    paging.repeatUnsettled(
+        sister.user(), Wakes.namesOf(call).getLast(), List.of(doctor.user(), nurse.user()));
+    world.runFor(Duration.ofMinutes(6));
+
+    sister.start();
+    world.runFor(Duration.ofMinutes(6));
+
+    assertThat(paging.calling(doctor.user())).containsExactly(call.hash());
+    assertThat(paging.paged).containsExactlyInAnyOrder(doctor.user(), nurse.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while no member is online")
+  void aCallOfWhichTheAuthorityNeverHeardCallsThoughNoMemberIsOnline() {
+    suspend(doctor, nurse);
+    callUnheard(ward);
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+  }
+
   /** Leaves the sister's device stopped, with a saved call of which the authority knows nothing. */
-  private void callUnheard(ConversationId where) {
+  private Message callUnheard(ConversationId where) {
     sister.setLie(ServerRole.AUTHORITY, _ -> List.of());
-    call(where, Content.of("Bed 4").asUrgent());
+    Message call = call(where, Content.of("Bed 4").asUrgent());
     sister.machine().kill();
     sister.setLie(ServerRole.AUTHORITY, List::of);
     paging.loseOpenCalls();
     paging.woken.clear();
+    return call;
   }
 
   /** As a screen has it that has been open for a while. */
@@ -417,10 +487,7 @@ class WhoIsCalledTest extends DisasterWard {
       if (i % 6 == 5) {
         world.runFor(Duration.ofMinutes(2));
         for (Message each : calls) {
-          assertThat(
-                  staff.stream()
-                      .map(SimulatedDevice::user)
-                      .filter(it -> paging.calling(it).contains(each.hash())))
+          assertThat(calledFor(each))
               .as("those called for '%s' after steps %s", words(each), steps)
               .containsExactlyInAnyOrderElementsOf(owing(each));
         }
@@ -431,6 +498,79 @@ class WhoIsCalledTest extends DisasterWard {
     Set<UserId> owing = new HashSet<>();
     calls.forEach(each -> owing.addAll(owing(each)));
     assertThat(Set.copyOf(paging.calledAgain)).isEqualTo(owing);
+  }
+
+  /** The sister's device runs only to send. The doctor's shows who owes an answer. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 16})
+  void theSameHoldsWhileTheSenderIsOffline(long seed) {
+    Random random = new Random(seed);
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(doctor.user(), true))));
+    List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
+    List<Message> calls = new ArrayList<>();
+    calls.add(callAndLeave(thread, Content.of("first").asUrgent()));
+    calls.add(callAndLeave(ward, Content.of("second").asUrgent()));
+    Set<UserId> removed = new HashSet<>();
+    List<String> steps = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      Collections.shuffle(staff, random);
+      SimulatedDevice one = staff.getFirst();
+      UserId other = (random.nextBoolean() ? nurse : locum).user();
+      Message call = calls.get(calls.size() - 1 - random.nextInt(Math.min(3, calls.size())));
+      Content words = Content.of("call " + i);
+      int step = random.nextInt(14);
+      steps.add("%d %s %s '%s'".formatted(step, one.user(), other, words(call)));
+      switch (step) {
+        case 0 -> calls.add(callAndLeave(ward, words.asUrgent()));
+        case 1 -> calls.add(callAndLeave(thread, words.asUrgent()));
+        case 2, 3 -> acknowledge(one, call);
+        case 4 -> calls.add(callAndLeave(call.conversation(), words.correcting(call)));
+        case 5 ->
+            change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(other, false))));
+        case 6 -> {
+          change(doctor, new Control.Members(List.of(other), List.of()));
+          removed.add(other);
+        }
+        case 7 -> handOver(doctor, one, staff.getLast());
+        case 8 ->
+            (random.nextBoolean() ? one : sister)
+                .machine()
+                .shiftClock(random.nextLong(-100_000, 100_000));
+        case 9, 10 -> paging.loseOpenCalls();
+        case 11 -> paging.restart();
+        case 12 -> look(one);
+        default -> {
+          wake(sister);
+          callOff(call);
+          suspend(sister);
+        }
+      }
+      if (i % 6 == 5) {
+        world.runFor(Duration.ofMinutes(5));
+        // Only the sender can spare someone else, so those who were removed must look.
+        staff.stream().filter(it -> removed.remove(it.user())).forEach(this::look);
+        for (Message each : calls) {
+          assertThat(calledFor(each))
+              .as("those called for '%s' after steps %s", words(each), steps)
+              .containsExactlyInAnyOrderElementsOf(
+                  from(each, doctor).acknowledgementsOf(each).outstanding());
+        }
+      }
+    }
+  }
+
+  private Message callAndLeave(ConversationId where, Content content) {
+    wake(sister);
+    Message call = call(where, content);
+    suspend(sister);
+    return call;
+  }
+
+  private List<UserId> calledFor(Message call) {
+    return Stream.of(doctor, nurse, locum)
+        .map(SimulatedDevice::user)
+        .filter(it -> paging.calling(it).contains(call.hash()))
+        .toList();
   }
 
   private List<UserId> owing(Message call) {
@@ -466,7 +606,11 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   private void handOver(SimulatedDevice holder, SimulatedDevice backup) {
-    Head last = thread == null ? Head.ZERO : summaryOn(sister, thread).duty().orElseThrow().head();
+    handOver(sister, holder, backup);
+  }
+
+  private void handOver(SimulatedDevice online, SimulatedDevice holder, SimulatedDevice backup) {
+    Head last = thread == null ? Head.ZERO : summaryOn(online, thread).duty().orElseThrow().head();
     site.authority()
         .handOver(
             Handover.Request.sign(

@@ -1,0 +1,25 @@
+# Nobody was called while the sender was offline
+
+**Found by.** Independent checks by models, and a review of the limits.
+
+**How it showed.** With the sender offline, these people owed an answer and got no push or page:
+
+- everyone, if the authority was down when the message was saved, or had since lost its notes;
+- a newcomer whose adder had no key yet;
+- a doctor whose [answer crossed a correction](bug-crossed-acknowledgement-is-not-called.md).
+
+**Cause.** Only the sender's devices could open a call, or say who was bound to answer it.
+
+**Fix.** Every device that can read a call states it, in the sender's rounds. About eight members have a turn in each, by lot. The authority takes a reader's word only to call more people.
+A call that a reader opened uses the reader's limits and name. The sender's first statement replaces its place, age and role, so speaking first gains a liar nothing against the sender.
+
+A device with no key says only whom it added, and where. The authority adds them to that conversation's unanswered calls in which the adder has a part.
+
+**What failed.** We first looked for the keyless device's addition among the entries that it announces, but it announces none. We also marked a finished call with the largest `long`, which the store's decoder refuses.
+
+**Not taken.** A call of its own for each reader, who could then take it back. A large ward would keep hundreds of copies.
+
+**Cost.** Up to some twenty more requests to the authority in a round, for each unanswered call (computed, with 2.5 devices each). Opening a call needs level 3.
+A reader who is behind can have someone called needlessly, until they open the page. A lying reader who is first to state a lost call can give it a wrong age or role, and so spoil the others' statements until the sender returns.
+
+**Tests.** `WhoIsCalledTest`, above all the seeded `theSameHoldsWhileTheSenderIsOffline`, and `PagingTest.aReaderCanOpenACallAndAddToItButCanSpareNobodyNorSpeakForItsAuthor`.

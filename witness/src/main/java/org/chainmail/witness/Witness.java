@@ -46,7 +46,9 @@ import org.chainmail.wire.transport.WebSocketServer;
  * but not forge. It serves its own devices, and owns a share of the conversations.
  */
 public final class Witness implements AutoCloseable {
-  private static final int HANDSHAKE_THREADS = 2;
+  /** All of a lost witness's devices come at once, and flag no fork until they are in. */
+  private static final int HANDSHAKE_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
   private static final int PASS_ON_MILLIS = 100;
   private static final int LONGEST_LEAVE_SECONDS = 20;
 

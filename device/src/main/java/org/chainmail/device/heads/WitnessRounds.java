@@ -51,10 +51,11 @@ public final class WitnessRounds
   /** After so long without a bulletin, another witness is dialled beside this one. */
   private static final long OVERDUE_MILLIS = ROUND_MILLIS + 2000;
 
-  /** A crowd leaves no faster, since a whole site's may be doing so, and handshakes are dear. */
+  /** A small crowd leaves no faster, since handshakes are dear. */
   private static final long LEAVERS_PER_SECOND = 1000;
 
-  private static final long LONGEST_LEAVING_MILLIS = 23_000;
+  /** As when a witness dies. Any later, and a fork would not be flagged in time. */
+  private static final long LONGEST_LEAVING_MILLIS = ROUND_MILLIS;
 
   /** Over how long a crowd returns that has no turns to go by. */
   private static final long CROWD_MILLIS = 4000;

@@ -48,7 +48,7 @@ class SilentWitnessTest extends DisasterWard {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2000})
+  @ValueSource(ints = {0, 2000, WitnessConfig.DEFAULT_MAX_DEVICES})
   void anotherTellsItOfANewHeadWithinFifteenSeconds(int crowd) {
     cutPowerAfterABulletin(crowd);
     beginSending(doctor, "stop the heparin");
@@ -62,7 +62,7 @@ class SilentWitnessTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "those that reached another in time")
+  
   void soAreAllTheDevicesOfAFullOne() {
     Set<SimulatedDevice> moved = new HashSet<>();
     List<SimulatedDevice> crowd = Stream.generate(() -> enrol("sister")).limit(12).toList();

@@ -1,5 +1,6 @@
 package org.chainmail.consensus;
 
+import org.chainmail.consensus.storage.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
@@ -198,6 +199,62 @@ class UnwitnessedLeaderTest {
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
     cluster.awaitAgreement(0, cluster.nodes, List.of("admit"));
     assertThat(leader.commands(0)).doesNotContain("give dose");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void norIfTheyAllRestartBeforeTheyHaveHeard(int lostEntries) {
+    TestNode leader = commitUnwitnessed("give dose");
+    Position lost = Positions.of(furthest().getTerm(), furthest().getIndex() + lostEntries);
+    for (TestNode node : cluster.nodes) {
+      await().until(() -> hasNotedTheLastReceipt(node));
+    }
+    cluster.nodes.forEach(TestNode::crash);
+    witness.lodge(0, leader.name(), lost.toBuilder().setChecksum(7).build());
+
+    witness.cutOff = Set.of();
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.leader(0).commands(0)).contains("admit").doesNotContain("give dose");
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+  }
+
+  @Test
+  void theyCloseThoughOneHasRestartedAndWaitsToCatchUp() {
+    TestNode lagging = cluster.without(cluster.leader(0)).getFirst();
+    lagging.crash();
+    cluster.commit(0, "weigh");
+    witness.cutOff = ALL;
+    for (TestNode node : cluster.without(lagging)) {
+      assertThat(node.machines.get(0).propose("give dose")).failsWithin(TestCluster.DEADLINE);
+    }
+    cluster.nodes.forEach(TestNode::crash);
+    witness.lodge(0, "n4", furthest().toBuilder().setChecksum(7).build());
+
+    witness.cutOff = Set.of();
+    cluster.nodes.forEach(TestNode::start);
+
+    await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
+  }
+
+  @Test void whatGotItsReceiptAfterAnOutageIsKeptThoughTheShardCloses() {
+    commitUnwitnessed("give dose");
+    for (TestNode node : cluster.nodes) {
+      await().until(() -> hasNotedTheLastReceipt(node));
+    }
+    witness.cutOff = Set.of();
+    cluster.commit(0, "stop dose");
+    cluster.nodes.forEach(TestNode::crash);
+    witness.lodge(0, "n1", Positions.of(furthest().getTerm(), furthest().getIndex() + 1000));
+
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.leader(0).commands(0)).contains("give dose", "stop dose");
+    assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+  }
+
+  private static boolean hasNotedTheLastReceipt(TestNode node) throws IOException {
+    return ReplicaStore.readState(node.data.resolve("shard-0")).getReceiptsEndedAt() > 0;
   }
 
   /** Gives the node that led. */

@@ -1,5 +1,6 @@
 package org.chainmail.consensus.replica;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -72,6 +73,22 @@ final class Clearance {
       context.fail(e);
       return false;
     }
+  }
+
+  /** Stores how far receipts went, so that what follows can still be cut off after a restart. */
+  void onReceiptsEnded(long heardOf) throws IOException {
+    context.store().update(state -> state.setReceiptsEndedAt(lastReceipt(heardOf)));
+  }
+
+  void onReceiptsResumed() throws IOException {
+    if (context.store().state().getReceiptsEndedAt() > 0) {
+      context.store().update(ReplicaState.Builder::clearReceiptsEndedAt);
+    }
+  }
+
+  /** The last entry that is known to have had a receipt, given the last that leaders told of. */
+  long lastReceipt(long heardOf) {
+    return Longs.max(heardOf, receiptedThrough(), context.store().state().getReceiptsEndedAt());
   }
 
   /** The last entry that was cleared in this run, or 0. */

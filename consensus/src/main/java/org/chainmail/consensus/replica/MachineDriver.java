@@ -336,7 +336,7 @@ final class MachineDriver extends StateMachineAdapter {
     List<ByteString> changes = new ArrayList<>();
     boolean cleared =
         clearance.clear(word).join() && context.attempt(() -> addUnshownChanges(changes));
-    if (!lodge(changes, word, cleared).join()) {
+    if (!lodge(changes, word, cleared).join() || !context.attempt(clearance::onReceiptsResumed)) {
       mute(term);
       return;
     }

@@ -167,10 +167,7 @@ final class Readmission {
         context.services().reports().state(context.self(), context.group())
             == ReplicaStatus.State.LEADER;
     if (!leads || clearance.refutes(last)) {
-      reply.setReceiptedThrough(
-          heard.values().stream()
-              .mapToLong(Position::getIndex)
-              .reduce(clearance.receiptedThrough(), Math::max));
+      reply.setReceiptedThrough(clearance.lastReceipt(lastHeardOf()));
     }
     for (LogRecord configuration :
         context.store().configurationsAfter(context.placement().getVotersIndex())) {
@@ -178,6 +175,10 @@ final class Readmission {
       reply.addAllRecentVoters(voters.getNodesList()).addAllRecentVoters(voters.getOldNodesList());
     }
     return (state.getRefilling() ? reply.setOwed(floor) : reply).build();
+  }
+
+  private long lastHeardOf() {
+    return heard.values().stream().mapToLong(Position::getIndex).max().orElse(0);
   }
 
   private Panel openPanel() {
@@ -195,6 +196,11 @@ final class Readmission {
     behindRecord =
         serving && isOpenShardsVoter(context.placement()) && clearance.refutes(lastPosition.get());
     unrefutedAtNanos = behindRecord ? unrefutedAtNanos : nowNanos;
+    if (context.services().reports().leader(context.group()).isPresent()) {
+      clearance.onReceiptsResumed();
+    } else if (serving && (behindRecord || context.witnesses().areOutOfReach())) {
+      clearance.onReceiptsEnded(lastHeardOf());
+    }
     if (!mayLead() && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
       probe(afterRound);
@@ -263,34 +269,40 @@ final class Readmission {
 
   /**
    * Replicas that all serve and all lack a commit have been resumed from snapshots that hold their
-   * memory. If one has restarted instead, it makes the comparison itself.
+   * memory. One that has restarted gets time to make the comparison itself, but it may be waiting for a leader to catch up from, and there will be none.
    */
   private void closeIfResumedFromSnapshots(
       Round round, Floor found, Map<String, ProbeReply> replies, ReplicaContext.Task afterRound)
       throws IOException {
     if (isOpenShardsVoter(round.placement)
         && !found.lost()
-        && replies.entrySet().stream()
-            .allMatch(
-                reply ->
-                    reply.getValue().getServing()
-                        || !round.placement.getVotersList().contains(reply.getKey()))
         && clearance.refutes(found.position(), round.witnessedSoFar)) {
       Map<String, ProbeReply> all = new HashMap<>(replies);
       all.put(context.self(), describeTo(context.self()));
       boolean mayGiveMore = !all.values().stream().allMatch(ProbeReply::hasReceiptedThrough);
-      if (mayGiveMore && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
+      if ((mayGiveMore || !areVotersServing(round.placement, replies)) && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
         return;
       }
       log.error("{} lacks what the witnesses know to have been committed", context);
-      long receipted =
-          all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
-      if (!mayGiveMore && receipted > 0) {
-        closing.onRivalTail(
-            RivalTail.newBuilder().setAfter(receipted).addAllHolders(all.keySet()).build());
+      if (!mayGiveMore) {
+        dropWhatHadNoReceipt(all);
       }
       closing.close();
       probe(afterRound); // Tells the others.
+    }
+  }
+
+  private static boolean areVotersServing(Placement placement, Map<String, ProbeReply> replies) {
+    return Maps.filterKeys(replies, placement.getVotersList()::contains).values().stream()
+        .allMatch(ProbeReply::getServing);
+  }
+
+  private void dropWhatHadNoReceipt(Map<String, ProbeReply> all) {
+    long receipted =
+        all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
+    if (receipted > 0) {
+      closing.onRivalTail(
+          RivalTail.newBuilder().setAfter(receipted).addAllHolders(all.keySet()).build());
     }
   }
 
@@ -349,7 +361,15 @@ final class Readmission {
       if (awaitsWitnesses) {
         return;
       }
-      lost = lost || isExposed(found.position(), round);
+      if (!lost && isExposed(found.position(), round)) {
+        lost = true;
+        Map<String, ProbeReply> all = new HashMap<>(counted);
+        all.put(context.self(), own);
+        // One that cannot say how far receipts went may have given more.
+        if (all.values().stream().allMatch(reply -> reply.getReceiptedThrough() > 0)) {
+          dropWhatHadNoReceipt(all);
+        }
+      }
     }
     if (lost && !round.probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.

@@ -69,35 +69,19 @@ class DoubtfulTailTest {
         .contains("stop dose");
   }
 
-  /** The send must reach the leader before that steps down. */
+  /** Its log is the same whether or not the others had that entry, so a saved one stands in. */
   @Test
-  @KnownIssue(failsAt = "what the closed shard serves", atTimes = true)
+  @KnownIssue(failsAt = "what the closed shard serves")
   void whatABackupByTheLastReleaseHoldsUncommittedIsNot() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Credentials bens = hospital.enrol("ben");
-    Credentials cleos = hospital.enrol("cleo");
-    Conversation ward =
-        get(ann.create("Ward 7", List.of(hospital.user("ben"), hospital.user("cleo"))));
-    Server leader = leaderOf(ward);
-    Device cleo =
-        hospital.open(
-            new Credentials(
-                cleos.signer(),
-                cleos.wrappingKey(),
-                cleos.anchor(),
-                List.of(leader.address()),
-                cleos.witnesses()),
-            new MemoryStore());
-    Conversation cleosWard = cleo.conversation(ward.id());
-    get(cleosWard.catchUp());
-    saved(cleosWard.send("good morning"));
+    Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    saved(ward.send("give dose"));
     ann.suspend();
-    cluster.nodes().stream().filter(node -> !node.equals(leader)).forEach(Server::kill);
-    var _ = cleosWard.send("give dose");
-    eventually(() -> statusOf(leader, ward).getState() != ReplicaStatus.State.LEADER);
-    cleo.suspend();
-    leader.kill();
+    Server leader = leaderOf(ward);
+    cluster.nodes().forEach(Server::stop);
+
     // Release 0.3.0 copied the whole log.
     Disks.delete(replica(leader, ward).resolve("machine"));
     Path state = replica(leader, ward).resolve("state");
@@ -130,12 +114,7 @@ class DoubtfulTailTest {
     return cluster.server(cluster.awaitReady().getShards(ward.id().shard()).getLeader());
   }
 
-  private ReplicaStatus statusOf(Server node, Conversation ward) {
-    return hospital.cluster().statusOf(node).getShards(ward.id().shard()).getReplicasList().stream()
-        .filter(replica -> replica.getNode().equals(node.name()))
-        .findAny()
-        .orElseThrow();
-  }
+  
 
   private static Path replica(Server node, Conversation ward) {
     return node.dataDir().resolve("shard-" + ward.id().shard());

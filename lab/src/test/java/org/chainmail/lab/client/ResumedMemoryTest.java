@@ -1,5 +1,8 @@
 package org.chainmail.lab.client;
 
+import org.chainmail.client.Credentials;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.consensus.storage.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -55,10 +58,20 @@ class ResumedMemoryTest {
   @Test
   @Hospital.Witnesses(2)
   void norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt() throws IOException {
+    assertWaitsThoughTheOthersKnowNothing();
+  }
+
+  @Test
+  @Hospital.Witnesses(3)
+  void norIfOneOfThreeMissedItAndAnotherHasLostItsDisk() throws IOException {
+    assertWaitsThoughTheOthersKnowNothing();
+  }
+
+  private void assertWaitsThoughTheOthersKnowNothing() throws IOException {
     Conversation ward = resumedWithoutWitnesses();
-    Server unaware = hospital.cluster().witnesses().getLast();
-    unaware.wipe();
-    unaware.start();
+    List<Server> unaware = hospital.cluster().witnesses().stream().skip(1).toList();
+    unaware.forEach(Server::wipe);
+    unaware.forEach(Server::start);
     String other = "the witness at " + hospital.cluster().witnesses().getFirst().address();
     await()
         .during(Duration.ofSeconds(2))
@@ -70,37 +83,51 @@ class ResumedMemoryTest {
     assertWaitsForTheFirstWitness(ward);
   }
 
-  @Test
-  @Hospital.Witnesses(3)
-  @KnownIssue(failsAt = "a send at an index that may have been used")
-  void norIfOneOfThreeMissedItAndAnotherHasLostItsDisk() throws IOException {
-    Conversation ward = resumedWithoutWitnesses();
-    List<Server> unaware = hospital.cluster().witnesses().subList(1, 3);
-    unaware.forEach(Server::wipe);
-    hospital.cluster().start(unaware);
+  
 
-    assertIsNotSaved(ward.send("give dose"), ward);
-  }
-
-  /** It shows only if the send is committed before the leader misses the witnesses. */
   @Test
   @Hospital.Witnesses(2)
-  @KnownIssue(failsAt = "a send at an index that may have been used", atTimes = true)
   void norIfTheyAllRestartBeforeTheyHaveHeard() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = resumedWithoutWitnesses();
     int shard = ward.id().shard();
     Send give = ward.send("give dose");
-    eventually(
-        () -> give.settled().isDone() || cluster.status().getShards(shard).getLeader().isEmpty());
+    for (Server node : cluster.nodes()) {
+      Path replica = node.dataDir().resolve("shard-" + shard);
+      eventually(() -> ReplicaStore.readState(replica).getReceiptsEndedAt() > 0);
+    }
 
-    cluster.nodes().forEach(Server::stop);
+    cluster.nodes().forEach(Server::kill);
     cluster.witnesses().forEach(Server::start);
     cluster.nodes().forEach(Server::start);
 
     eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
     get(ward.catchUp());
     assertIsNotSaved(give, ward);
+  }
+
+  /** Their disks are then just those of replicas whose send was saved, so such a send stands in. */
+  @Test
+  @KnownIssue(failsAt = "what the closed shard serves")
+  void norIfTheyAllCrashBeforeTheyHaveMissedTheWitnesses() throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.open(Hospital.withoutWitness(hospital.enrol("ann")), new MemoryStore());
+    Credentials bens = hospital.enrol("ben");
+    Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    LodgedWord lostFuture = new LodgedWord(cluster, cluster.nodes().getFirst());
+    saved(ward.send("give dose"));
+    ann.suspend();
+
+    cluster.nodes().forEach(Server::stop);
+    lostFuture.lodge(ward.id().shard(), folder);
+    cluster.start(cluster.nodes());
+
+    eventually(() -> cluster.awaitSettled().getShards(ward.id().shard()).getMayHaveLostData());
+    Device ben = hospital.open(Hospital.withoutWitness(bens), new MemoryStore());
+    get(ben.conversation(ward.id()).catchUp());
+    assertThat(Hospital.texts(ben, ward))
+        .as("what the closed shard serves")
+        .doesNotContain("give dose");
   }
 
   private Conversation resumedWithoutWitnesses() throws IOException {

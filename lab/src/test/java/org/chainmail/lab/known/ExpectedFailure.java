@@ -31,9 +31,8 @@ final class ExpectedFailure implements InvocationInterceptor {
       }
       throw failure;
     }
-    if (!issue.atTimes()) {
+    
       throw new AssertionError(
           "This passes now. Take off its @KnownIssue, and its line in the README's known issues.");
-    }
   }
 }

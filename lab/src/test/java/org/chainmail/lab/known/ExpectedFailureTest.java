@@ -10,35 +10,34 @@ import org.opentest4j.TestAbortedException;
 class ExpectedFailureTest {
   @Test
   void onlyTheNamedAssertionMayFail() {
-    assertThatThrownBy(() -> judge("always", () -> assertThat(1).as("the dose").isZero()))
+    assertThatThrownBy(() -> judge(() -> assertThat(1).as("the dose").isZero()))
         .isInstanceOf(TestAbortedException.class);
-    assertThatThrownBy(() -> judge("always", () -> assertThat(1).as("the set-up").isZero()))
+    assertThatThrownBy(() -> judge(() -> assertThat(1).as("the set-up").isZero()))
         .isInstanceOf(AssertionError.class);
     assertThatThrownBy(
-            () -> judge("always", () -> assertThat(Integer.parseInt("the dose")).isZero()))
+            () -> judge(() -> assertThat(Integer.parseInt("the dose")).isZero()))
         .isInstanceOf(NumberFormatException.class);
   }
 
   @Test
-  void aPassIsAFailureUnlessTheBugShowsOnlyAtTimes() {
-    assertThatThrownBy(() -> judge("always", () -> {})).hasMessageContaining("passes now");
-    assertThatCode(() -> judge("atTimes", () -> {})).doesNotThrowAnyException();
+  void aPassIsAFailure() {
+    assertThatThrownBy(() -> judge(() -> {})).hasMessageContaining("passes now");
+    
   }
 
-  private static void judge(String mark, Runnable test) throws Throwable {
+  private static void judge( Runnable test) throws Throwable {
     ExpectedFailure.judge(
         () -> {
           test.run();
           return null;
         },
-        Marks.class.getDeclaredMethod(mark).getAnnotation(KnownIssue.class));
+        Marks.class.getDeclaredMethod("always").getAnnotation(KnownIssue.class));
   }
 
   interface Marks {
     @KnownIssue(failsAt = "the dose")
     void always();
 
-    @KnownIssue(failsAt = "the dose", atTimes = true)
-    void atTimes();
+    
   }
 }

@@ -17,6 +17,5 @@ public @interface KnownIssue {
   /** Words in the message of the one assertion that the bug breaks, as given to {@code as}. */
   String failsAt();
 
-  /** The bug shows only at times, so a pass proves nothing. */
-  boolean atTimes() default false;
+  
 }

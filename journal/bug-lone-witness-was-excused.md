@@ -11,6 +11,6 @@ A lone witness is now a panel of one. Without that, the model reuses an index on
 
 **Cost.** With one witness, sends and reads wait while it is down, even for its upgrade, and each receipt waits for its sync.
 
-**Left.** A disk that holds the new panel but still the old list asks only the old witness. The model's test assumes that away.
+**Left.** A disk that holds the new panel but still the old list asks only the old witness. That was [mended later](bug-old-list-hid-a-rollback.md).
 
 **Tests.** `WitnessRuleTest`, `WitnessedPositionsTest`, and the cases with one witness in `RolledBackWitnessTest`, `ResumedMemoryTest` and `DoubtfulTailTest`.

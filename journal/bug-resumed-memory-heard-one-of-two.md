@@ -13,8 +13,9 @@
 **A regression,** found by an independent check by a model: a closed shard has no panel, so after a break it waited for all three, and restored wards could not be read. It reuses no index, and is now exempt (`ReachTest`).
 The marker for that at first passed for an applied entry, so a replica that had missed a restore hung (`ClosedShardTest`).
 
-**Cost.** With two witnesses, of which one is dead, a restart of the other or a break in the network stops messages until both are back. Three have no such wait.
+**Cost.** With two witnesses, of which one is dead, a restart of the other or a break in the network stops messages until both are back.
 
-**Left.** With three, the third still gets only a second. That matters if one of the other two has also lost its disk. Waiting would let one dead witness and one break in the network stop every cluster.
+**With three,** the third at first still got only a second. The model reuses an index then, if one of the other two has lost its disk. A node that has lost every link now goes by the rule of a restart, and hears its whole panel.
+So while a witness is dead, a node that loses the other two at once cannot lead until the dead one is back or replaced. Losing one server or one zone leaves every other node a link, and stops nothing.
 
 **Tests.** `WitnessRuleTest`, `ContinuityTest`, `ResumedMemoryTest.norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt`.

@@ -31,6 +31,7 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Ports;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryLog;
@@ -94,6 +95,23 @@ class DirectoryTest {
       mirror.ask(AuthorityRequest.newBuilder().setRecentRevocations(true)).get();
 
       assertThat(calls).hasValue(before);
+    }
+  }
+
+  @Test
+  void aLevelThatWasOnlyOverheardOutlastsARestart(@TempDir Path folder) throws IOException {
+    try (Authority away = Authority.create(folder.resolve("authority"), Level.TWO)) {
+      Identity cutOff = away.newIdentity(Role.RELAY, "n1");
+      List<HostAndPort> nobody = List.of(HostAndPort.fromParts("127.0.0.1", Ports.free()));
+      Path copy = folder.resolve("n1");
+      try (DirectoryMirror mirror = DirectoryMirror.start(cutOff, copy, nobody, _ -> {})) {
+        assertThat(mirror.directory().level()).isEqualTo(Level.ONE);
+        mirror.overhearLevel(away.directory().activeLevel().signed().orElseThrow());
+      }
+
+      try (DirectoryMirror mirror = DirectoryMirror.start(cutOff, copy, nobody, _ -> {})) {
+        assertThat(mirror.directory().level()).isEqualTo(Level.TWO);
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.consensus;
 
-import org.chainmail.consensus.storage.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
@@ -16,6 +15,7 @@ import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
+import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,7 +237,8 @@ class UnwitnessedLeaderTest {
     await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
   }
 
-  @Test void whatGotItsReceiptAfterAnOutageIsKeptThoughTheShardCloses() {
+  @Test
+  void whatGotItsReceiptAfterAnOutageIsKeptThoughTheShardCloses() {
     commitUnwitnessed("give dose");
     for (TestNode node : cluster.nodes) {
       await().until(() -> hasNotedTheLastReceipt(node));

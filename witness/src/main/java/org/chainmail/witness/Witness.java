@@ -47,7 +47,8 @@ import org.chainmail.wire.transport.WebSocketServer;
  */
 public final class Witness implements AutoCloseable {
   /** All of a lost witness's devices come at once, and flag no fork until they are in. */
-  private static final int HANDSHAKE_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+  private static final int HANDSHAKE_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private static final int PASS_ON_MILLIS = 100;
   private static final int LONGEST_LEAVE_SECONDS = 20;

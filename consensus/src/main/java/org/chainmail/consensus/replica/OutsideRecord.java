@@ -71,7 +71,7 @@ public interface OutsideRecord {
     return members;
   }
 
-  /** Each node's word. Empty until {@link WitnessRule#areEnoughForRestart enough} have answered. */
+  /** Each node's word. Empty until {@link WitnessRule#exposeAnyRollback enough} have answered. */
   Optional<Map<String, Position>> lodged(ByteString cluster, int key, Panel panel);
 
   /** The same, by the witnesses that have answered so far. */

@@ -269,7 +269,8 @@ final class Readmission {
 
   /**
    * Replicas that all serve and all lack a commit have been resumed from snapshots that hold their
-   * memory. One that has restarted gets time to make the comparison itself, but it may be waiting for a leader to catch up from, and there will be none.
+   * memory. One that has restarted gets time to make the comparison itself, but it may be waiting
+   * for a leader to catch up from, and there will be none.
    */
   private void closeIfResumedFromSnapshots(
       Round round, Floor found, Map<String, ProbeReply> replies, ReplicaContext.Task afterRound)
@@ -280,7 +281,8 @@ final class Readmission {
       Map<String, ProbeReply> all = new HashMap<>(replies);
       all.put(context.self(), describeTo(context.self()));
       boolean mayGiveMore = !all.values().stream().allMatch(ProbeReply::hasReceiptedThrough);
-      if ((mayGiveMore || !areVotersServing(round.placement, replies)) && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
+      if ((mayGiveMore || !areVotersServing(round.placement, replies))
+          && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
         return;
       }
       log.error("{} lacks what the witnesses know to have been committed", context);

@@ -1,6 +1,5 @@
 package org.chainmail.consensus.replica;
 
-import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +13,9 @@ import org.chainmail.consensus.storage.Positions;
 public final class WitnessRule {
   /** It reuses no index, so any one witness will do, even after a break. */
   public static final Panel OF_A_CLOSED_SHARD = Panel.newBuilder().setIndex(-1).build();
+
+  /** Stands for a panel that has been replaced by one that this disk may know nothing of. */
+  public static final Panel UNKNOWN = Panel.newBuilder().setIndex(-2).build();
 
   private WitnessRule() {}
 
@@ -39,35 +41,28 @@ public final class WitnessRule {
   }
 
   /**
-   * Whether one of these stands behind each receipt that is given under the panel. A node that has
-   * lost every link may have been resumed from a snapshot, and must hear so many before it goes on.
+   * Whether a node that has restarted, or may have been resumed, has heard of the first receipt
+   * that its log lacks, if there is one. That was given under the last panel that the log names, or
+   * during the change from it. Any one member may be the last that knows of it, since the others
+   * may have gone back too. The former ones count, as a resumed leader may itself have begun the
+   * change.
    */
-  public static boolean meetEveryReceipt(
+  public static boolean exposeAnyRollback(
       Set<String> heard, Panel panel, Collection<String> listed) {
-    Set<String> unheard = Sets.difference(Set.copyOf(listed), heard);
     return panel.equals(OF_A_CLOSED_SHARD)
-        || unheard.isEmpty()
-        || !standBehind(unheard, panel.toBuilder().clearFormer().build(), listed);
-  }
-
-  /**
-   * Whether a restart has heard of the first receipt that its log lacks, if there is one. That was
-   * given under the last panel that the log names, or during the change from it. Any one member may
-   * be the last that knows of it, since the others may have gone back too.
-   */
-  public static boolean areEnoughForRestart(
-      Set<String> heard, Panel panel, Collection<String> listed) {
-    return heard.containsAll(listed)
-        || (panel.getMembersCount() > 0 && heard.containsAll(panel.getMembersList()));
+        || heard.containsAll(listed)
+        || (panel.getMembersCount() > 0
+            && heard.containsAll(panel.getMembersList())
+            && heard.containsAll(panel.getFormerList()));
   }
 
   /**
    * The panel that a restart may go by, given the changes that it was told of. A log may hold a
-   * change that its replica never applied, and then only all the witnesses will do.
+   * change that its replica never applied, and then only all of the present list will do.
    */
   static Panel unlessReplaced(Panel applied, Collection<Position> changes) {
     return changes.stream().anyMatch(change -> change.getIndex() > applied.getIndex())
-        ? Panel.getDefaultInstance()
+        ? UNKNOWN
         : applied;
   }
 

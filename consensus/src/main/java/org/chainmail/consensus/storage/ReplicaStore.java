@@ -143,7 +143,12 @@ public final class ReplicaStore implements AutoCloseable {
       }
       Disk.write(
           destination.resolve(STATE),
-          state.toBuilder().setRefilling(true).clearPledges().clearPanel().clearReceiptsEndedAt().build());
+          state.toBuilder()
+              .setRefilling(true)
+              .clearPledges()
+              .clearPanel()
+              .clearReceiptsEndedAt()
+              .build());
     } finally {
       if (snapshot != null) {
         snapshots.release(snapshot);

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
@@ -33,7 +35,16 @@ final class WitnessModel {
   enum Rollback {
     DISKS,
     DISKS_AND_ONE_WITNESS,
-    MEMORY
+    MEMORY,
+    MEMORY_AND_ONE_WITNESS;
+
+    boolean resumes() {
+      return this == MEMORY || this == MEMORY_AND_ONE_WITNESS;
+    }
+
+    boolean emptiesAWitness() {
+      return this == DISKS_AND_ONE_WITNESS || this == MEMORY_AND_ONE_WITNESS;
+    }
   }
 
   interface Enough {
@@ -46,7 +57,9 @@ final class WitnessModel {
     LODGES_BEFORE_THE_COMMIT,
     CHANGES_WITHOUT_THE_FORMER_PANEL,
     LODGES_NO_CHANGE,
-    IGNORES_LOST_LINKS
+    IGNORES_LOST_LINKS,
+    HEARS_ANY_TWO_AFTER_LOST_LINKS,
+    TAKES_ITS_LIST_FOR_THE_LATEST
   }
 
   /**
@@ -175,8 +188,24 @@ final class WitnessModel {
   }
 
   private boolean isEnough(Enough rule, Set<String> some, Panel panel) {
-    return rules.lists.stream()
+    return IntStream.range(0, rules.lists.size())
+        .boxed()
+        .flatMap(edition -> counted(edition, panel).stream())
         .anyMatch(listed -> rule.test(Sets.filter(some, listed::contains), panel, listed));
+  }
+
+  /** Empty if a node with that edition of the list must wait for the authority's. */
+  private Optional<List<String>> counted(int edition, Panel panel) {
+    List<String> listed = rules.lists.get(edition);
+    if (edition == rules.lists.size() - 1
+        || rules.flaws.contains(Flaw.TAKES_ITS_LIST_FOR_THE_LATEST)) {
+      return Optional.of(listed);
+    }
+    Iterable<String> seen = Iterables.concat(rules.lists.subList(0, edition + 1));
+    Stream<String> strangers =
+        panel.getMembersList().stream().filter(member -> !Iterables.contains(seen, member));
+    return Optional.of(Stream.concat(listed.stream(), strangers).toList())
+        .filter(_ -> !panel.equals(WitnessRule.UNKNOWN));
   }
 
   private void applyChange(World world) {
@@ -270,19 +299,20 @@ final class WitnessModel {
 
   /** A new process has lost no link, so old disks must be safe without this. */
   private boolean hasHeardEnoughSinceItsLinksBroke(Shard shard) {
-    return rollback != Rollback.MEMORY
+    return !rollback.resumes()
+        || (rules.flaws.contains(Flaw.HEARS_ANY_TWO_AFTER_LOST_LINKS) && shard.linked.size() >= 2)
         || rules.flaws.contains(Flaw.IGNORES_LOST_LINKS)
-        || isEnough(WitnessRule::meetEveryReceipt, shard.linked, shard.applied);
+        || isEnough(WitnessRule::exposeAnyRollback, shard.linked, shard.applied);
   }
 
   private void snapshotOrGoBack(World world) {
     if (world.snapshot.isEmpty()) {
-      Shard image = rollback == Rollback.MEMORY ? world.shard.unlinked() : world.shard.restarted();
+      Shard image = rollback.resumes() ? world.shard.unlinked() : world.shard.restarted();
       reach(new World(world.shard, world.words, world.receipted, Optional.of(image), false));
       return;
     }
     List<Word> words = new ArrayList<>(world.words);
-    if (rollback == Rollback.DISKS_AND_ONE_WITNESS) {
+    if (rollback.emptiesAWitness()) {
       words.set(0, NOTHING);
     }
     reach(new World(world.snapshot.get(), words, world.receipted, Optional.empty(), true));

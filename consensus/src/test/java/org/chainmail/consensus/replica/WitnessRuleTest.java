@@ -21,7 +21,7 @@ class WitnessRuleTest {
   private static final List<String> ONE_REPLACED = List.of("0", "1", "3");
   private static final List<String> FOUR = List.of("0", "1", "2", "3");
   private static final Enough RECEIPT = WitnessRule::standBehind;
-  private static final Enough RESTART = WitnessRule::areEnoughForRestart;
+  private static final Enough RESTART = WitnessRule::exposeAnyRollback;
   private static final Enough BOTH = (witnesses, _, _) -> witnesses.containsAll(TWO);
 
   @Test
@@ -59,13 +59,13 @@ class WitnessRuleTest {
     assertReusesAnIndex(growingFromOne(NONE), Rollback.DISKS);
   }
 
-  /** A restart that knows of the change is taken to know the new list. */
-  private static Rules growingFromOne(List<String> first) {
-    Enough restart =
-        (heard, panel, listed) ->
-            (listed.equals(THREE) || panel.getMembersList().equals(first))
-                && RESTART.test(heard, panel, listed);
-    return new Rules(List.of(ONE, THREE), List.of(first, THREE), RECEIPT, restart, Set.of());
+  @Test
+  void modelFailsIfOldDisksTakeTheirListForTheLatest() {
+    assertReusesAnIndex(growingFromOne(ONE, Flaw.TAKES_ITS_LIST_FOR_THE_LATEST), Rollback.DISKS);
+  }
+
+  private static Rules growingFromOne(List<String> first, Flaw... flaws) {
+    return changing(List.of(ONE, THREE), first, THREE, flaws);
   }
 
   @Test
@@ -127,8 +127,17 @@ class WitnessRuleTest {
   }
 
   @Test
-  void withAPanelOfThreeTwoWillDo() {
-    assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.MEMORY);
+  void resumedMemoryMustHearAllOfThreeSinceOneMayHaveLostItsDisk() {
+    assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.MEMORY_AND_ONE_WITNESS);
+    assertReusesAnIndex(
+        rules(THREE, THREE, RECEIPT, RESTART, Flaw.HEARS_ANY_TWO_AFTER_LOST_LINKS),
+        Rollback.MEMORY_AND_ONE_WITNESS);
+  }
+
+  @Test
+  void resumedMemoryEscapesNoWitnessByAChangeOfPanelOrAnOldList() {
+    assertIsSafe(changing(List.of(THREE), TWO, List.of("1", "2")), Rollback.MEMORY);
+    assertIsSafe(changing(List.of(ONE, TWO), ONE, TWO), Rollback.MEMORY);
   }
 
   @Test

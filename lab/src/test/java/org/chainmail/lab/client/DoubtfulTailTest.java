@@ -1,7 +1,6 @@
 package org.chainmail.lab.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.get;
 import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.texts;
@@ -15,7 +14,6 @@ import org.chainmail.client.Device;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
-import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.lab.chaos.faults.Disks;
@@ -113,8 +111,6 @@ class DoubtfulTailTest {
     LocalCluster cluster = hospital.cluster();
     return cluster.server(cluster.awaitReady().getShards(ward.id().shard()).getLeader());
   }
-
-  
 
   private static Path replica(Server node, Conversation ward) {
     return node.dataDir().resolve("shard-" + ward.id().shard());

@@ -1,8 +1,5 @@
 package org.chainmail.lab.client;
 
-import org.chainmail.client.Credentials;
-import org.chainmail.client.store.MemoryStore;
-import org.chainmail.consensus.storage.ReplicaStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.chainmail.lab.client.Hospital.eventually;
@@ -15,11 +12,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
+import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -82,8 +82,6 @@ class ResumedMemoryTest {
 
     assertWaitsForTheFirstWitness(ward);
   }
-
-  
 
   @Test
   @Hospital.Witnesses(2)

@@ -31,8 +31,8 @@ final class ExpectedFailure implements InvocationInterceptor {
       }
       throw failure;
     }
-    
-      throw new AssertionError(
-          "This passes now. Take off its @KnownIssue, and its line in the README's known issues.");
+
+    throw new AssertionError(
+        "This passes now. Take off its @KnownIssue, and its line in the README's known issues.");
   }
 }

@@ -1,7 +1,6 @@
 package org.chainmail.lab.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
@@ -14,18 +13,16 @@ class ExpectedFailureTest {
         .isInstanceOf(TestAbortedException.class);
     assertThatThrownBy(() -> judge(() -> assertThat(1).as("the set-up").isZero()))
         .isInstanceOf(AssertionError.class);
-    assertThatThrownBy(
-            () -> judge(() -> assertThat(Integer.parseInt("the dose")).isZero()))
+    assertThatThrownBy(() -> judge(() -> assertThat(Integer.parseInt("the dose")).isZero()))
         .isInstanceOf(NumberFormatException.class);
   }
 
   @Test
   void aPassIsAFailure() {
     assertThatThrownBy(() -> judge(() -> {})).hasMessageContaining("passes now");
-    
   }
 
-  private static void judge( Runnable test) throws Throwable {
+  private static void judge(Runnable test) throws Throwable {
     ExpectedFailure.judge(
         () -> {
           test.run();
@@ -37,7 +34,5 @@ class ExpectedFailureTest {
   interface Marks {
     @KnownIssue(failsAt = "the dose")
     void always();
-
-    
   }
 }

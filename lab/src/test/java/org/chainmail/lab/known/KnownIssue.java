@@ -16,6 +16,4 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownIssue {
   /** Words in the message of the one assertion that the bug breaks, as given to {@code as}. */
   String failsAt();
-
-  
 }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Network;
@@ -62,7 +61,6 @@ class SilentWitnessTest extends DisasterWard {
   }
 
   @Test
-  
   void soAreAllTheDevicesOfAFullOne() {
     Set<SimulatedDevice> moved = new HashSet<>();
     List<SimulatedDevice> crowd = Stream.generate(() -> enrol("sister")).limit(12).toList();

@@ -213,7 +213,7 @@ public final class Gateway implements Gate {
       if (!signed.isAuthentic(trust)) {
         throw new MalformedException("the authority did not sign that feature level");
       }
-      mirror.directory().activeLevel().learn(signed);
+      mirror.overhearLevel(signed);
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.LodgementFrame;
@@ -90,6 +91,11 @@ final class Lodger {
   /** For any thread. */
   Reach reach() {
     return links.reach();
+  }
+
+  /** For any thread. */
+  Reach reach(Panel panel) {
+    return links.reach(panel);
   }
 
   void lodge(List<Request> requests) {

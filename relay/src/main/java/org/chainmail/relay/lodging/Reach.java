@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.replica.WitnessRule;
 
@@ -13,20 +14,21 @@ import org.chainmail.consensus.replica.WitnessRule;
  * Which witnesses a node reaches at one moment, by address.
  *
  * @param known false until the authority's list has come, since an empty one would mean none
+ * @param fresh whether that list has come since the node started
+ * @param listed with the members of panels that the list may be too old to hold
  * @param distanceNanos of those that answer now
  * @param answered those that have told what they hold since the node started
  * @param unheardBeside by each that answers now, those not heard since a break before its link
  * @param gone those that have not answered for some time
- * @param regrouped whether the others have had time to answer, since it last reached none
  */
 record Reach(
     boolean known,
+    boolean fresh,
     List<String> listed,
     Map<String, Long> distanceNanos,
     Set<String> answered,
     Map<String, Set<String>> unheardBeside,
-    Set<String> gone,
-    boolean regrouped) {
+    Set<String> gone) {
   /** More than a witness in the same building takes to sync. */
   private static final long ANOTHER_SITE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
@@ -35,13 +37,13 @@ record Reach(
   }
 
   boolean canLodge(Panel panel) {
-    return (regrouped || listed.isEmpty()) && areEnoughForReceipt(live(), panel);
+    return areEnoughForReceipt(live(), panel);
   }
 
   boolean areEnoughForReceipt(Set<String> keepers, Panel panel) {
     return known
         && WitnessRule.standBehind(keepers, panel, listed)
-        && WitnessRule.meetEveryReceipt(heardBeside(keepers), panel, listed);
+        && WitnessRule.exposeAnyRollback(heardBeside(keepers), panel, listed);
   }
 
   private Set<String> heardBeside(Set<String> keepers) {
@@ -53,8 +55,20 @@ record Reach(
     return heard;
   }
 
+  boolean knowsListFor(Panel panel) {
+    return known && (fresh || !panel.equals(WitnessRule.UNKNOWN));
+  }
+
+  Reach alsoCounting(List<String> strangers) {
+    if (listed.containsAll(strangers)) {
+      return this;
+    }
+    List<String> all = Stream.concat(listed.stream(), strangers.stream()).distinct().toList();
+    return new Reach(known, fresh, all, distanceNanos, answered, unheardBeside, gone);
+  }
+
   boolean hasHeardEnough(Panel panel) {
-    return known && WitnessRule.areEnoughForRestart(answered, panel, listed);
+    return knowsListFor(panel) && WitnessRule.exposeAnyRollback(answered, panel, listed);
   }
 
   /** The panel's members that are not among these, or else any others that are not. */

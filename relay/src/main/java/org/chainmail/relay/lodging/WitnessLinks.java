@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.chainmail.consensus.peer.Panel;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -22,12 +23,6 @@ import org.chainmail.wire.transport.WebSocketClient;
 /** Keeps a node linked to every listed witness. For one event loop, but for {@link #reach}. */
 final class WitnessLinks implements WitnessLink.Listener {
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
-
-  /**
-   * A node that has lost every link may have been resumed from a snapshot. It waits for as many
-   * witnesses as must know, and this long for the rest, in case one of those has lost its disk.
-   */
-  private static final int REGROUPING_TICKS = 10;
 
   /** Longer than a witness takes to restart. */
   private static final int GONE_TICKS = 600;
@@ -42,7 +37,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Set<String> answered = new HashSet<>();
   private final Continuity continuity = new Continuity();
   private final Map<String, Integer> silentTicks = new HashMap<>();
-  private int regroupingTicks = REGROUPING_TICKS;
+  private final CountedWitnesses counted;
   private int ticksUntilDial;
   private volatile Reach reach;
 
@@ -53,6 +48,7 @@ final class WitnessLinks implements WitnessLink.Listener {
     this.loop = loop;
     this.words = words;
     this.onNews = onNews;
+    counted = new CountedWitnesses(mirror);
     client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
     reach = survey();
   }
@@ -61,12 +57,19 @@ final class WitnessLinks implements WitnessLink.Listener {
     return reach;
   }
 
+  /** For any thread. */
+  Reach reach(Panel panel) {
+    counted.meet(panel);
+    List<String> strangers = counted.strangers();
+    return reach.alsoCounting(strangers);
+  }
+
   Collection<WitnessLink> all() {
     return List.copyOf(links.values());
   }
 
   void tick(Predicate<WitnessLink> pinged) {
-    List<String> listed = listed();
+    List<String> listed = counted.all();
     for (WitnessLink link : all()) {
       if (listed.contains(link.address())) {
         link.onTick(pinged.test(link));
@@ -83,20 +86,12 @@ final class WitnessLinks implements WitnessLink.Listener {
     List<String> silent = reach.listedBut(reach.live());
     silentTicks.keySet().retainAll(silent);
     silent.forEach(address -> silentTicks.merge(address, 1, Integer::sum));
-    regroupingTicks = Math.max(0, regroupingTicks - 1);
+
     review();
   }
 
-  private List<String> listed() {
-    return mirror.witnesses().stream().map(HostAndPort::toString).distinct().toList();
-  }
-
   private void review() {
-    if (links.values().stream().noneMatch(WitnessLink::isLive)) {
-      regroupingTicks = REGROUPING_TICKS;
-    } else if (links.values().stream().allMatch(WitnessLink::isLive)) {
-      regroupingTicks = 0;
-    }
+
     reach = survey();
     onNews.run();
   }
@@ -104,14 +99,14 @@ final class WitnessLinks implements WitnessLink.Listener {
   private Reach survey() {
     return new Reach(
         mirror.knowsWitnesses(),
-        listed(),
+        mirror.hasHeardTheAuthority(),
+        counted.all(),
         Map.copyOf(
             Maps.transformValues(
                 Maps.filterValues(links, WitnessLink::isLive), WitnessLink::shortestNanos)),
         Set.copyOf(answered),
         continuity.unheard(),
-        Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()),
-        regroupingTicks == 0);
+        Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()));
   }
 
   private void dial(String address) {
@@ -158,7 +153,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   public void onChange(WitnessLink link) {
     if (!link.hasEnded()) {
       answered.add(link.address());
-      continuity.onLinked(link.address(), listed());
+      continuity.onLinked(link.address(), counted.all());
       all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
     } else if (links.remove(link.address(), link) && link.isHeard()) {
       continuity.onUnlinked(link.address());

@@ -77,7 +77,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
             panel.getMembersCount() == 0
                 || panel.getMembersList().contains(witness)
                 || panel.getFormerList().contains(witness)
-                || Collections.disjoint(panel.getMembersList(), reach().listed());
+                || Collections.disjoint(panel.getMembersList(), lodger.reach(panel).listed());
 
     Timer.Sample asked = Timer.start();
     return ask(
@@ -85,7 +85,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
             positions,
             changes,
             among,
-            keepers -> reach().areEnoughForReceipt(keepers, panel))
+            keepers -> lodger.reach(panel).areEnoughForReceipt(keepers, panel))
         .thenApply(
             keepers -> {
               asked.stop(waits);
@@ -146,7 +146,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
   @Override
   public boolean canLodge(Panel panel) {
-    return reach().canLodge(panel);
+    return lodger.reach(panel).canLodge(panel);
   }
 
   /** Never one that would stop the shard, as a new panel would if too few of it answered. */
@@ -184,7 +184,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   @Override
   public Optional<Map<String, Position>> lodged(ByteString cluster, int key, Panel panel) {
     hasReplicas = true;
-    return reach().hasHeardEnough(panel)
+    return lodger.reach(panel).hasHeardEnough(panel)
         ? Optional.of(words.furthest(cluster, key))
         : Optional.empty();
   }
@@ -211,11 +211,11 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   private String namesOfThoseNot(Function<Reach, Set<String>> which, Panel panel) {
-    Reach reach = reach();
-    if (!reach.known()) {
+    Reach reach = lodger.reach(panel);
+    List<String> lacking = reach.lacking(which.apply(reach), panel);
+    if (!reach.known() || (lacking.isEmpty() && !reach.fresh())) {
       return "the authority's list of witnesses";
     }
-    List<String> lacking = reach.lacking(which.apply(reach), panel);
     return lacking.isEmpty()
         ? "the witnesses"
         : (lacking.size() == 1 ? "the witness at " : "the witnesses at ")

@@ -15,41 +15,54 @@ class ReachTest {
   private static final Map<String, Long> TWO_NEAR = Map.of("a", 1L, "b", 1L);
 
   @Test
-  void aNodeThatHadLostEveryLinkGivesTheRestTimeToAnswer() {
-    assertThat(reach(THREE, TWO_NEAR, false).canLodge(PANEL)).isFalse();
-
-    assertThat(reach(THREE, TWO_NEAR, true).canLodge(PANEL)).isTrue();
+  void aNodeThatHadLostEveryLinkHearsItsWholePanelHoweverLongThatTakes() {
+    assertThat(afterABreak(Set.of("c")).canLodge(PANEL)).isFalse();
+    assertThat(afterABreak(Set.of()).canLodge(PANEL)).isTrue();
   }
 
   @Test
   void aRestartHearsItsWholePanelHoweverLongThatTakes() {
-    assertThat(reach(THREE, TWO_NEAR, true).hasHeardEnough(PANEL)).isFalse();
+    assertThat(reach(THREE, TWO_NEAR).hasHeardEnough(PANEL)).isFalse();
     assertThat(
-            reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L), false)
+            reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L))
                 .hasHeardEnough(PANEL))
         .isTrue();
   }
 
   @Test
+  void aPanelThatWasReplacedNeedsAListFromTheAuthorityItself() {
+    Reach stored = new Reach(true, false, THREE, TWO_NEAR, Set.copyOf(THREE), Map.of(), Set.of());
+
+    assertThat(stored.hasHeardEnough(PANEL)).isTrue();
+    assertThat(stored.hasHeardEnough(WitnessRule.UNKNOWN)).isFalse();
+    assertThat(afterABreak(Set.of()).hasHeardEnough(WitnessRule.UNKNOWN)).isTrue();
+  }
+
+  @Test
   void aClosedShardNeedsNoThirdWitnessAfterABreak() {
-    assertThat(reach(THREE, TWO_NEAR, true).canLodge(Panel.getDefaultInstance())).isFalse();
-    assertThat(reach(THREE, TWO_NEAR, true).canLodge(WitnessRule.OF_A_CLOSED_SHARD)).isTrue();
+    assertThat(afterABreak(Set.of("c")).canLodge(Panel.getDefaultInstance())).isFalse();
+    assertThat(afterABreak(Set.of("c")).canLodge(WitnessRule.OF_A_CLOSED_SHARD)).isTrue();
   }
 
   @Test
   void aWitnessThatHasLeftTheListIsNeitherCountedNorAwaited() {
-    assertThat(reach(List.of("a", "c", "d"), TWO_NEAR, true).canLodge(PANEL)).isFalse();
-    assertThat(reach(List.of("a", "d", "e"), Map.of("a", 1L), true).canLodge(PANEL)).isTrue();
+    assertThat(reach(List.of("a", "c", "d"), TWO_NEAR).canLodge(PANEL)).isFalse();
+    assertThat(reach(List.of("a", "d", "e"), Map.of("a", 1L)).canLodge(PANEL)).isTrue();
   }
 
   @Test
   void followersHelpOnlyIfTheSecondWitnessIsInAnotherSite() {
     long site = 12_000_000;
-    assertThat(reach(THREE, Map.of("a", 1L, "b", 1L, "c", site), true).isFarFrom(PANEL)).isFalse();
-    assertThat(reach(THREE, Map.of("a", 1L, "b", site, "c", site), true).isFarFrom(PANEL)).isTrue();
+    assertThat(reach(THREE, Map.of("a", 1L, "b", 1L, "c", site)).isFarFrom(PANEL)).isFalse();
+    assertThat(reach(THREE, Map.of("a", 1L, "b", site, "c", site)).isFarFrom(PANEL)).isTrue();
   }
 
-  private static Reach reach(List<String> listed, Map<String, Long> live, boolean regrouped) {
-    return new Reach(true, listed, live, live.keySet(), Map.of(), Set.of(), regrouped);
+  private static Reach reach(List<String> listed, Map<String, Long> live) {
+    return new Reach(true, true, listed, live, live.keySet(), Map.of("a", Set.of()), Set.of());
+  }
+
+  private static Reach afterABreak(Set<String> unheard) {
+    return new Reach(
+        true, true, THREE, TWO_NEAR, Set.copyOf(THREE), Map.of("a", unheard), Set.of());
   }
 }

@@ -304,6 +304,42 @@ class WitnessedPositionsTest {
   }
 
   @Test
+  void aNodeWhoseListIsOlderThanItsPanelHearsTheMemberThatItLacks(@TempDir Path folder)
+      throws Exception {
+    list(witnesses.subList(0, 2), folder);
+    mirror.close();
+    mirror = DirectoryMirror.start(self, folder.resolve("mirror"), List.of(freeAddress()), _ -> {});
+    parts.register(mirror::close);
+    startWitness(0);
+    startWitness(1);
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, ANY).isPresent());
+
+    assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
+    assertThat(node.awaited(allThree())).isEqualTo("the witness at " + witnesses.get(2));
+
+    startWitness(2, word(self, CLUSTER, FAR));
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, allThree()).isPresent());
+    assertThat(node.lodged(CLUSTER, 0, allThree())).contains(Map.of("n1", FAR));
+  }
+
+  @Test
+  void butNotOneThatTheAuthorityHasDropped() throws Exception {
+    startWitness(0);
+    startWitness(1);
+    WitnessedPositions node = startNode();
+
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              authority.newIdentity(
+                  Role.RELAY, "n2"); // News, so that the authority answers at once.
+              return node.lodged(CLUSTER, 0, allThree()).isPresent();
+            });
+  }
+
+  @Test
   void theThirdIsAskedIfOneOfTheFirstTwoHangs(@TempDir Path folder) throws Exception {
     WitnessedPositions node = nodeWithThreeWitnesses(folder);
     nextToBeAskedHangs.set(true);

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Revocation;
 
 /** A server's copy of the authority's directory, which something keeps up to date. */
 public interface DirectoryCopy {
@@ -28,6 +29,11 @@ public interface DirectoryCopy {
 
   /** For the authority's log, once a command has been carried out. Blocks for the disk. */
   default void noteAct(Certificate operator, String action, String detail) {}
+
+  /** An authentic word of a higher level, from another than the authority. Blocks for the disk. */
+  default void overhearLevel(Revocation signed) {
+    directory().activeLevel().learn(signed);
+  }
 
   /** Present while the copy is not being kept up to date. */
   default Optional<String> whyNotFollowing() {

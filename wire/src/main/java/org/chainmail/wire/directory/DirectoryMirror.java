@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,6 +102,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private volatile List<HostAndPort> followed;
   private volatile boolean lacksRevocations;
   private volatile boolean turnedAway;
+  private volatile OptionalLong listAskedForAtNanos = OptionalLong.empty();
 
   private volatile @Nullable String trouble = "it has not been reached yet";
 
@@ -148,6 +150,9 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     PinnedRoot.load(folder, identity.anchor().keys());
     PinnedRoot.keepFirst(folder, mirror.directory.revocations(0), identity.anchor().keys());
     mirror.witnesses.load();
+    OverheardLevel.load(folder)
+        .filter(signed -> signed.isAuthentic(identity.trust()))
+        .ifPresent(mirror.directory.activeLevel()::learn);
     mirror.follower.start();
     return mirror;
   }
@@ -165,6 +170,14 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   @Override
   public void onCertified(Consumer<Certificate> listener) {
     onCertified = listener;
+  }
+
+  @Override
+  public synchronized void overhearLevel(Revocation signed) {
+    if (directory.level().isBelow(Level.shownBy(signed))) {
+      OverheardLevel.keep(folder, signed);
+      directory.activeLevel().learn(signed);
+    }
   }
 
   @Override
@@ -230,6 +243,16 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   /** False until the authority's list has been stored, since an empty one would mean none. */
   public boolean knowsWitnesses() {
     return witnesses.get().isPresent();
+  }
+
+  /** Whether the list is one that was asked for after that reading of {@link System#nanoTime}. */
+  public boolean hasWitnessesAsOf(long nanos) {
+    return listAskedForAtNanos.stream().anyMatch(asked -> asked - nanos > 0);
+  }
+
+  /** Since this process started. */
+  public boolean hasHeardTheAuthority() {
+    return listAskedForAtNanos.isPresent();
   }
 
   @Override
@@ -304,6 +327,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
               .addAllDevices(support.take(USES_PER_REQUEST));
       Iterables.limit(Iterables.consumingIterable(used), USES_PER_REQUEST)
           .forEach(device -> follow.addUsed(Protos.bytes(device)));
+      long askedAtNanos = System.nanoTime();
       Feed feed =
           AuthorityLink.await(link.ask(AuthorityRequest.newBuilder().setFollow(follow))).getFeed();
       if (feed.getBranched()) {
@@ -314,6 +338,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
       advertised.keep(feed); // Before the head, with which this server takes devices.
       take(feed);
       witnesses.keep(feed);
+      listAskedForAtNanos = OptionalLong.of(askedAtNanos);
       knownHead = feed.getRevocationHead();
       hostsTried = 0;
       report(null);

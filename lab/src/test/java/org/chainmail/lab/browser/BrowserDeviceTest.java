@@ -241,18 +241,20 @@ class BrowserDeviceTest extends BrowserTest {
     Tab phone = inWard(browse(link(), network));
     phone.send("Before");
     assertThat(phone.saved("Before")).isVisible();
+    phone.page().waitForFunction("() => navigator.serviceWorker.controller");
     network.cut();
     phone.send("Never left");
     assertThat(phone.line("Triage")).containsText("Sending");
-    phone.page().navigate("about:blank");
-    network.mend();
+    // A worker can outlive its page for a moment, and would then still send.
+    phone.page().navigate(site.address() + "icon.svg");
+    phone.page().evaluate("navigator.locks.request('device', () => {})");
 
-    phone.page().navigate(site.address() + "site.json");
     JsonObject eviction = new JsonObject();
     eviction.addProperty("origin", site.address().toString());
     eviction.addProperty(
         "storageTypes", "file_systems,indexeddb,local_storage,cache_storage,service_workers");
     phone.page().context().newCDPSession(phone.page()).send("Storage.clearDataForOrigin", eviction);
+    network.mend();
     phone.page().navigate(site.address().toString());
     assertThat(phone.find(".panel"))
         .containsText(

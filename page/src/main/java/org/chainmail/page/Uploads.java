@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes waiting messages to the outbox as their files are saved: one at a time in a conversation,
- * so that its files land in the order of sending.
+ * so that its files land in the order of sending. Urgent ones wait only for each other.
  */
 final class Uploads implements DeviceListener {
   private static final String NO_CONNECTION = "A file needs a connection, and there was none.";
@@ -53,7 +53,7 @@ final class Uploads implements DeviceListener {
   private final Session session;
   private final Unfinished unfinished;
   private final Consumer<ConversationId> onProgress;
-  private final Map<ConversationId, Upload> running = new HashMap<>();
+  private final Map<Lane, Upload> running = new HashMap<>();
 
   /** Of each message that is moving. Nothing moves after a restart, so this need not be stored. */
   private final Map<SendId, Wait> waits = new HashMap<>();
@@ -71,6 +71,12 @@ final class Uploads implements DeviceListener {
    */
   private record Wait(long sinceMillis, Set<SendId> laterWords) {}
 
+  private record Lane(ConversationId conversation, boolean urgent) {
+    static Lane of(WaitingMessage message) {
+      return new Lane(message.conversation(), message.content().urgent());
+    }
+  }
+
   Uploads(Session session, Unfinished unfinished, Consumer<ConversationId> onProgress) {
     this.onProgress = onProgress;
     this.session = session;
@@ -81,6 +87,9 @@ final class Uploads implements DeviceListener {
   void start(List<WaitingMessage> messages, List<SendId> seenVersions) {
     long nowMillis = session.device().time().hospitalMillis();
     WaitingMessage first = messages.getFirst();
+    if (first.content().urgent()) {
+      onOvertakenBy(first.id(), session.device().conversation(first.conversation()));
+    }
     for (WaitingMessage message : messages) {
       if (!message.equals(first) && !first.content().text().isEmpty()) {
         awaitedWords.put(message.id(), first.id());
@@ -89,7 +98,7 @@ final class Uploads implements DeviceListener {
       versionsSeen.put(message.id(), seenVersions);
       unfinished.put(message.in(new WaitingMessage.Moving()));
     }
-    startNext(first.conversation());
+    messages.forEach(message -> startNext(Lane.of(message)));
   }
 
   /** Those on their way when it was written, each of which may also have been sent again. */
@@ -120,7 +129,7 @@ final class Uploads implements DeviceListener {
   }
 
   int percentSaved(WaitingMessage message) {
-    Upload upload = running.get(message.conversation());
+    Upload upload = running.get(Lane.of(message));
     return upload == null || !upload.message.equals(message)
         ? 0
         : (int) Math.min(99, 100 * upload.savedBytes / Math.max(1, upload.file.size()));
@@ -135,7 +144,7 @@ final class Uploads implements DeviceListener {
     awaitedWords.remove(message.id());
     unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
     stopFilesBehind(message.id(), Refusal.EARLIER_SEND_VOIDED);
-    startNext(message.conversation());
+    startNext(Lane.of(message));
   }
 
   /** Files do not go without the words that were written for them. */
@@ -172,20 +181,20 @@ final class Uploads implements DeviceListener {
     }
   }
 
-  private void startNext(ConversationId conversation) {
-    Upload current = running.get(conversation);
+  private void startNext(Lane lane) {
+    Upload current = running.get(lane);
     if (current != null && current.isWanted()) {
       return;
     }
-    running.remove(conversation);
+    running.remove(lane);
     unfinished.messages().stream()
-        .filter(message -> message.conversation().equals(conversation))
+        .filter(message -> Lane.of(message).equals(lane))
         .filter(message -> message.state() instanceof WaitingMessage.Moving)
         .findFirst()
         .ifPresent(
             message -> {
               Upload next = new Upload(message);
-              running.put(conversation, next);
+              running.put(lane, next);
               next.watchPieces();
               next.later(next::advance);
             });
@@ -207,7 +216,7 @@ final class Uploads implements DeviceListener {
     }
 
     boolean isWanted() {
-      return equals(running.get(message.conversation()))
+      return equals(running.get(Lane.of(message)))
           && unfinished.message(message.id()).filter(message::equals).isPresent();
     }
 
@@ -312,7 +321,7 @@ final class Uploads implements DeviceListener {
       conversation.backdate(message.id(), Duration.ofMillis(Math.max(0, ageMillis)));
       waits.remove(message.id());
       unfinished.remove(message);
-      startNext(message.conversation());
+      startNext(Lane.of(message));
     }
 
     /** The index of the last message that the user wrote after this one, on any device, or -1. */

@@ -138,6 +138,23 @@ class UploadsTest extends WritingTest {
   }
 
   @Test
+  void anUrgentFileDoesNotWaitForAnOrdinaryOneWhichIsThenMarked() {
+    send(1, "no hurry", Map.of("files", List.of(scan)));
+    givePiece(scan, 0, 4);
+    send(2, "come now", Map.of("urgent", true, "files", List.of(chart)));
+    givePiece(chart, 0, 3);
+    hospital.pass(WITHOUT_AUTHORITY);
+    assertThat(doctor.texts()).containsExactly("[urgent] [file chart, 3 bytes] come now");
+
+    givePiece(scan, 4, 6);
+
+    List<JsonObject> rows = objects(doctor.get(at + "page?from=1&through=2"), "rows").toList();
+    assertThat(rows).hasSize(2);
+    assertThat(rows.getFirst().getObject("crossed")).isNull();
+    assertThat(objects(rows.getLast().getObject("crossed"), "latest")).hasSize(1);
+  }
+
+  @Test
   void wordsThatLandAfterTheirAuthorsLaterOnesAreMarkedAndKeepTheirTime() {
     send(1, "give X", Map.of("files", List.of(scan)));
     hospital.pass(Duration.ofSeconds(1));

@@ -31,6 +31,11 @@ final class Keycloak implements AutoCloseable {
   static final class Browser {
     private final HttpClient http = HttpClient.newHttpClient();
     private final Map<String, String> cookies = new LinkedHashMap<>();
+    private String lastAddress = "";
+
+    String lastAddress() {
+      return lastAddress;
+    }
 
     /** Gives the address that the provider sends the browser back to. */
     URI signIn(String address, String user) throws Exception {
@@ -57,6 +62,7 @@ final class Keycloak implements AutoCloseable {
       for (String cookie : response.headers().allValues("Set-Cookie")) {
         cookies.put(cookie.replaceFirst("=.*", ""), cookie.replaceFirst(";.*", ""));
       }
+      lastAddress = response.uri().toString();
       return response;
     }
   }

@@ -129,6 +129,11 @@ class SignInIT {
                 .exitsWith(Exit.ERROR)
                 .err())
         .contains("is not ben's");
+
+    keycloak.putUser("visitor", false);
+    signIn("visitor", ward.withPhrase(phrase, "read", chat, "--shared", page), wardPc)
+        .exitsWith(Exit.ERROR);
+    assertThat(wardPc.lastAddress()).contains("/logout");
   }
 
   @Test

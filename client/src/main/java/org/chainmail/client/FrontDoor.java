@@ -53,16 +53,37 @@ public record FrontDoor(TrustAnchor anchor, List<HostAndPort> authority) {
           URI.create(
               ask(AuthorityRequest.newBuilder().setStartSignIn(attempt)).getSignInAddress()));
       Map<String, String> answer = back.await(TIME_TO_SIGN_IN);
-      Vouched vouched = ask(ProviderSignIns.finish(attempt, answer)).getVouched();
+      Vouched vouched;
+      try {
+        vouched = ask(ProviderSignIns.finish(attempt, answer)).getVouched();
+      } catch (IOException refusal) {
+        // The provider has let them in, even though Chainmail does not.
+        if (shared && answer.containsKey("code")) {
+          signOutAfter(refusal, back);
+        }
+        throw refusal;
+      }
       if (shared && !vouched.getSession().isEmpty()) {
-        ProviderSignOut.Builder signOut =
-            ProviderSignOut.newBuilder().setSession(vouched.getSession());
-        back.sendOnTo(
-            ask(AuthorityRequest.newBuilder().setStartSignOut(signOut)).getSignInAddress());
+        signOut(vouched.getSession(), back);
       }
       return vouched.getInvitation();
     } catch (IOException | MalformedException e) {
       throw new ChainmailException("you are not signed in: " + e.getMessage(), e);
+    }
+  }
+
+  /** Without a session, the provider asks the user first. */
+  private void signOut(String session, ReturnAddress back) throws IOException {
+    ProviderSignOut.Builder signOut = ProviderSignOut.newBuilder().setSession(session);
+    back.sendOnTo(ask(AuthorityRequest.newBuilder().setStartSignOut(signOut)).getSignInAddress());
+  }
+
+  private void signOutAfter(IOException refusal, ReturnAddress back) throws IOException {
+    try {
+      signOut("", back);
+    } catch (IOException e) {
+      throw new IOException(
+          refusal.getMessage() + "\nYour hospital account is still open in the browser: sign out there.", e);
     }
   }
 

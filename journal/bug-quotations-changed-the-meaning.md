@@ -13,4 +13,4 @@ The word-by-word comparison, and its library, are gone.
 
 **Tests.** `ExcerptTest` and `ContrastTest`, both seeded, and `QuotingTest`.
 
-**Left.** Where a sentence ends is still a guess. Cut to 30 characters, "Give 10 mg approx. every six hours, but only if she wakes." becomes "Give 10 mg approx. …". A line that starts with "ONLY IF" is cut off too. No test shows this yet.
+**Left.** Where a sentence ends was still a guess, which [the next fix](bug-quotation-lost-its-condition.md) removed.

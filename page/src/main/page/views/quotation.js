@@ -17,13 +17,13 @@ export const disownment = () =>
 
 /** @typedef {{ text: string } & Partial<import("../quotes.js").Marks>} Quoted */
 
-/** @param {Quoted} excerpt @param {unknown} [words] its text, drawn otherwise */
-export function quoted(excerpt, words = directed(excerpt.text)) {
+/** @param {Quoted} excerpt @param {unknown} [words] its text, drawn otherwise @param {(text: string) => unknown} [drawCorrection] */
+export function quoted(excerpt, words = directed(excerpt.text), drawCorrection = directed) {
   const { current, disowned } = excerpt;
   if (disowned) return html`${disownment()} <s class="quoted">${words}</s>`;
   if (!current) return html`<span class="quoted">${doubts(excerpt)}${words}</span>`;
   return html`<s class="quoted">${words}</s>
-    <span class="quoted"><b>Corrected to:</b> ${doubts(current)}<bdi>${directed(current.text)}</bdi></span>`;
+    <span class="quoted"><b>Corrected to:</b> ${doubts(current)}<bdi>${drawCorrection(current.text)}</bdi></span>`;
 }
 
 /** Ahead of the words, where a narrow line cannot cut them off. @param {Quoted} excerpt */

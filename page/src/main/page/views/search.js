@@ -87,7 +87,7 @@ function hit({ conversation, excerpt, marks, sought }) {
     const again = await api.conversation(conversation).hit(excerpt.index, search.text);
     return { ...again.excerpt, marks: again.marks, sought: again.sought };
   });
-  const isFurtherOn = (shown.marks ?? marks).length === 0 && (shown.sought ?? sought) !== "";
+  const isUnquoted = (shown.marks ?? marks).length === 0 && (shown.sought ?? sought) !== "";
   const open = () => {
     seek(excerpt.index, sought);
     go(conversation, excerpt.index);
@@ -101,7 +101,7 @@ function hit({ conversation, excerpt, marks, sought }) {
         <span class="preview"
           ><bdi>${excerpt.sender.name}</bdi>:
           <bdi>${quoted(shown, directed(shown.text, marking(shown.marks ?? marks)))}</bdi>
-          ${isFurtherOn ? html`<b class="further">The words are further on in this message.</b>` : nothing}</span
+          ${isUnquoted ? html`<b class="further">The words are in this message.</b>` : nothing}</span
         >
       </button>
     </li>

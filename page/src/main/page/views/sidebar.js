@@ -17,7 +17,7 @@ import { calendar, timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "../parts.js";
 import { quoted } from "./quotation.js";
 import { searchBox, searchResults } from "./search.js";
-import { directed } from "./text.js";
+import { onOneLine } from "./text.js";
 
 /** A line's height, as in the style sheet. */
 const LINE_REM = 4.3;
@@ -164,17 +164,18 @@ function preview(
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;
   if (urgent)
-    return firstLine(html`${icon("urgent")} <bdi>${directed(under(patient, urgent).text)}</bdi>`, "urgent");
+    return firstLine(html`${icon("urgent")} <bdi>${onOneLine(under(patient, urgent).text)}</bdi>`, "urgent");
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (unknown > 0) return html`<span class="preview urgent">${icon("info")} May not be sent</span>`;
   if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
   if (draft)
-    return firstLine(html`<b class="draft">Draft:</b> <bdi>${directed(draft)}</bdi>`);
+    return firstLine(html`<b class="draft">Draft:</b> <bdi>${onOneLine(draft)}</bdi>`);
   if (left) return html`<span class="preview">You are no longer in it</span>`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  return firstLine(html`${author}<bdi>${quoted(under(patient, last))}</bdi>`);
+  const shown = under(patient, last);
+  return firstLine(html`${author}<bdi>${quoted(shown, onOneLine(shown.text), onOneLine)}</bdi>`);
 }
 
 /** The line is too short to name its title's patient again. @param {Patient | undefined} patient @param {Excerpt} excerpt */

@@ -83,7 +83,9 @@ public record FrontDoor(TrustAnchor anchor, List<HostAndPort> authority) {
       signOut("", back);
     } catch (IOException e) {
       throw new IOException(
-          refusal.getMessage() + "\nYour hospital account is still open in the browser: sign out there.", e);
+          refusal.getMessage()
+              + "\nYour hospital account is still open in the browser: sign out there.",
+          e);
     }
   }
 

@@ -19,20 +19,16 @@ import org.jspecify.annotations.Nullable;
 record Excerpts(Annotations annotations, People people) {
   private static final String UNDRAWABLE = "(this message cannot be shown here)";
 
-  Shown.Excerpt of(Message written) {
-    return of(written, Excerpt.CHARS);
-  }
-
   /** One message that cannot be quoted must not take the list, or a banner, with it. */
-  Shown.Excerpt of(Message written, int chars) {
+  Shown.Excerpt of(Message written) {
     try {
       Message message = annotations.completed(written);
       Message successor = annotations.successorOf(message).orElse(null);
       if (successor == null || successor.content().filter(Content::isWithdrawn).isPresent()) {
-        return shown(message, Excerpt.of(message, chars), null);
+        return shown(message, Excerpt.of(message), null);
       }
-      Contrast both = contrast(message, successor);
-      return shown(message, both.withdrawn(), shown(successor, both.standing(), null));
+      return shown(
+          message, beside(message, successor), shown(successor, beside(successor, message), null));
     } catch (RuntimeException e) {
       return shown(written, UNDRAWABLE, null);
     }
@@ -41,7 +37,7 @@ record Excerpts(Annotations annotations, People people) {
   /** What a correction withdrew, for the box above its own words. */
   Shown.Excerpt replaced(Message written, Message correction) {
     Message earlier = annotations.completed(written);
-    return shown(earlier, contrast(earlier, correction).withdrawn(), null);
+    return shown(earlier, beside(earlier, correction), null);
   }
 
   /** What stands in a message's place, if it has been corrected. */
@@ -52,11 +48,8 @@ record Excerpts(Annotations annotations, People people) {
         .orElse(null);
   }
 
-  private static Contrast contrast(Message earlier, Message later) {
-    Contrast words =
-        Contrast.of(Excerpt.wordsBeside(earlier, later), Excerpt.wordsBeside(later, earlier));
-    return new Contrast(
-        Excerpt.leadOf(earlier) + words.withdrawn(), Excerpt.leadOf(later) + words.standing());
+  private static String beside(Message version, Message other) {
+    return Excerpt.leadOf(version) + Excerpt.of(Excerpt.wordsBeside(version, other));
   }
 
   private Shown.Excerpt shown(Message message, String text, Shown.@Nullable Excerpt current) {

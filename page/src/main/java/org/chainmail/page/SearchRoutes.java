@@ -144,7 +144,7 @@ final class SearchRoutes {
 
   private Shown.Hit hit(MessageSearch search, ConversationCore part, Message message) {
     Excerpts excerpts = presenter.excerpts(Routes.summaryOf(part), message.index());
-    Shown.Excerpt excerpt = excerpts.of(message, Excerpt.MOST_CHARS);
+    Shown.Excerpt excerpt = excerpts.of(message);
     String words =
         excerpts.annotations().completed(message).content().map(Excerpt::wordsOf).orElse("");
     String sought =

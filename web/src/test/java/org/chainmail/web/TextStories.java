@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.MessageSearch;
@@ -89,7 +88,6 @@ final class TextStories extends Stories {
     hash("stripped", () -> text.strip() + "|" + text.stripLeading() + "|" + text.stripTrailing());
     hash("joined", () -> Splitter.on('\n').splitToStream(text).collect(Collectors.joining("|")));
     hash("legible", () -> Legible.text(text) + Legible.line(text));
-    hash("quoted", () -> Excerpt.of(text, 30));
     hash("folded", () -> Folding.fold(text));
     say("notices' title", () -> Board.inTitle("Notices: " + text + " (1, 5871d273)").isPresent());
     say("found", () -> new MessageSearch(_ -> null, List.of(), "5 者").matchesIn(text).size());

@@ -240,6 +240,6 @@ public class MessageSearch {
     return message
         .content()
         .filter(it -> matches(Excerpt.wordsOf(it), it.patient()))
-        .map(_ -> new Hit(message, Excerpt.of(message, Excerpt.MOST_CHARS)));
+        .map(_ -> new Hit(message, Excerpt.of(message)));
   }
 }

@@ -99,10 +99,9 @@ class AnnotationsTest {
 
   @Test
   void anExcerptOfAnyLengthNamesItsPatientOnce() {
-    Message note = message(1, "doctor", Content.of("No known allergies. ".repeat(30)).about(JANE));
-
-    for (int chars = 0; chars < 600; chars++) {
-      assertThat(Excerpt.of(note, chars)).startsWith(JANE.label()).containsOnlyOnce("4711");
+    for (int chars = 1; chars < 700; chars++) {
+      Message note = message(1, "doctor", Content.of("x".repeat(chars)).about(JANE));
+      assertThat(Excerpt.of(note)).startsWith(JANE.label()).containsOnlyOnce("4711");
     }
   }
 

@@ -11,27 +11,47 @@ import org.junit.jupiter.api.Test;
 /** A message that is shown away from its own row says no more and no less than it does there. */
 class QuotingTest extends WardTest {
   @Test
-  void theListCutsNoNumberWhereverItsLineEnds() {
-    oscar.say(ward, "Give" + " 1250000".repeat(12));
-    assertThat(tab.line("Triage")).containsText("1250000");
+  void theListShowsANumberOnlyIfTheWholeMessageFits() {
+    nadia.say(ward, "Give 5 mg");
+    assertThat(tab.line("Triage")).containsText("5 mg");
+    assertThat(inSightInTheList()).endsWith("Give 5 mg");
 
-    Object cutNumbers =
+    nadia.say(ward, "Give 10 mg\nONLY IF she wakes");
+    assertThat(tab.line("Triage")).containsText("10 mg");
+    assertThat(inSightInTheList()).endsWith("Give");
+
+    nadia.say(ward, "Give 12" + " 500".repeat(30) + " units");
+    assertThat(tab.line("Triage")).containsText("500 units");
+    assertThat(inSightInTheList()).endsWith("Give");
+
+    nadia.say(ward, "1250000 ".repeat(12) + "units");
+    assertThat(tab.line("Triage")).containsText("1250000");
+    assertThat(inSightInTheList()).doesNotContain("1");
+    tab.screenshot("long-preview");
+
+    nadia.say(ward, "أعط ١٠ ملغ " + "فقط إذا استيقظت ".repeat(9));
+    assertThat(tab.line("Triage")).containsText("١٠");
+    assertThat(inSightInTheList()).contains("أعط").doesNotContain("١");
+  }
+
+  private String inSightInTheList() {
+    return (String)
         tab.find(".preview")
             .evaluate(
                 """
                 preview => {
-                  const text = [...preview.querySelector(".quoted").childNodes].find(it => it.data?.includes("Give"));
+                  const texts = document.createTreeWalker(preview, NodeFilter.SHOW_TEXT);
                   const range = new Range();
-                  return [...text.data.matchAll(/\\d+/g)].filter(({ index }) => {
-                    range.setStart(text, index), range.setEnd(text, index + 7);
-                    const [first, second] = range.getClientRects();
-                    return second || first.right > preview.getBoundingClientRect().right;
-                  }).length;
+                  let seen = "";
+                  for (let text; (text = texts.nextNode()); )
+                    for (let at = 0; at < text.length; at++) {
+                      range.setStart(text, at), range.setEnd(text, at + 1);
+                      const { top, height } = range.getBoundingClientRect();
+                      if (height && top + height / 2 < preview.getBoundingClientRect().bottom) seen += text.data[at];
+                    }
+                  return seen.trim();
                 }
                 """);
-
-    assertThat(cutNumbers).isEqualTo(0);
-    tab.screenshot("long-preview");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -216,6 +217,18 @@ class SharedPcTest extends BrowserTest {
     pc.press("Lock");
     assertThat(pc.find(".entrance")).containsText("1 message written here may not have been sent");
     assertThat(pc.find(".entrance")).containsText("give the old one first");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "unsent messages that are offered")
+  void whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged() throws IOException {
+    leaveAMessageAndChangeThePhrase();
+
+    enter("Unlock");
+    pc.send("Back again");
+    assertThat(pc.saved("Back again")).isVisible();
+
+    assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
   }
 
   @Test

@@ -4,10 +4,15 @@
 
 **Cause.** A node refused a copy only if it predated that node's own last write. The others wrote their marks forward, and outvoted it.
 
-**Fix.** `OlderCopies` refuses a place whose mark is behind one that the node has read there before. That alone misses a copy made since the last mark. So the writer also looks for its last object, and if that is missing leaves `older-copy` there, which every node heeds, even after a restart.
+**First fix.** A node refused a place whose mark was behind one that it had read there, and the writer left a warning in a copy that lacked its last object. All of that was in memory. So it missed a swap while every node was stopped, a copy that was seconds old if the writer died, and the empty folder of an unmounted share at the first start after 0.5.0.
 
-**Cost.** One small read for each mark, and a chunk's for two marks after a write. An object that is lost within those two marks stops files until it is back, or the operator steps in.
+**Fix.** What was saved is now part of each shard's replicated state (`RecentObjects`). The leader names those objects with each upload, and in its reports to every node. A gateway looks for them before and after its write, and a cluster adopts no bucket until every shard has had its say. For data of 0.5.0, any cited object stands in for the last. Release 0.5.0 passes the new record over, so it needs no level.
 
-**Left.** A copy that is only seconds old takes files until the warning is read, or for good if the writer dies first. Changing the mark with each write would narrow that, but makes one object hot. Nodes that are all stopped during the swap notice nothing.
+**Not taken.** Recording marks in the cluster's map would change the map, and its backup, every two seconds, and would still miss a copy that is seconds old. Looking for every shard's object at every write would cost a request for each shard, so a node's last write vouches for all that it found before.
+A refused chunk is written all the same. Its name is logged by then, and a modified device that cited an object that is nowhere could stop all files.
 
-**Tests.** `OwnedBucketTest.everyNodeRefusesACopy…`, `anOlderCopyIsRefused…` and `theOperatorCanSettle…`.
+**Cost.** Two more small requests for each write. A node that starts takes no file until every shard has had a leader. The loss of a shard's last object stops files until it is back, or the operator gives it up.
+
+**Left.** Other shards hear of a file through reports, so for under a second they can save into a copy that lacks only that file. A copy that lacks nothing cannot be told from the original, which is refused in turn if it comes back.
+
+**Tests.** `OwnedBucketTest.whateverWasCalledSaved…`, and `BucketFilesTest.nodesThat…` and `aCopyThatIsMomentsOld…`.

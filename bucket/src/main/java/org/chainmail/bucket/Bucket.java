@@ -27,6 +27,10 @@ public interface Bucket extends AutoCloseable {
 
   Optional<byte[]> get(String key) throws IOException;
 
+  default boolean has(String key) throws IOException {
+    return get(key).isPresent();
+  }
+
   /** Does nothing if there is no such object. */
   void delete(String key) throws IOException;
 

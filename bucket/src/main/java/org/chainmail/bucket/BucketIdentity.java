@@ -59,20 +59,39 @@ final class BucketIdentity {
               .formatted(bucket, use.setting(), expected.get()));
     }
     if (!isLabelled) {
-      if (!Arrays.equals(bucket.get(LABEL).orElse(label), label)) {
-        throw taken(bucket);
+      isLabelled = hasLabel();
+      if (!isLabelled) {
+        requireNoOtherLabel();
       }
+      if (expected.isPresent()) {
+        label();
+      }
+    }
+  }
+
+  boolean isLabelled() {
+    return isLabelled;
+  }
+
+  private void requireNoOtherLabel() throws IOException {
+    if (!Arrays.equals(bucket.get(LABEL).orElse(label), label)) {
+      throw taken(bucket);
+    }
+  }
+
+  private void label() throws IOException {
+    if (!isLabelled) {
       bucket.put(LABEL, label);
       isLabelled = true;
     }
   }
 
   /** Nodes that race each leave their own, so the bucket has whichever is recorded. */
-  void proposeIfNone(Tenants tenants) throws IOException {
-    if (expected(tenants).isEmpty()) {
-      bucket.put(own, new byte[0]);
-      isProposed = true;
-    }
+  void propose() throws IOException {
+    requireNoOtherLabel();
+    label();
+    bucket.put(own, new byte[0]);
+    isProposed = true;
   }
 
   Map<String, String> proposal() {

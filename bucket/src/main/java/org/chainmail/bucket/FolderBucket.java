@@ -56,6 +56,16 @@ record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
   }
 
   @Override
+  public boolean has(String key) throws IOException {
+    // Opening asks an NFS server, where attributes may come from a cache.
+    try (var _ = Files.newInputStream(pathOf(key))) {
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     Files.deleteIfExists(pathOf(key));
   }

@@ -1,51 +1,103 @@
 package org.chainmail.bucket;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Notices that an older copy has taken the place of the files' bucket. Only the node that wrote a
- * file may be able to tell, so it leaves a warning in the copy, for the others and for its own next
- * run. One thread calls {@link #check}.
+ * Tells the files' bucket from an older copy, which lacks the last file that was saved. Each such
+ * object is looked for once: whatever this node writes afterwards vouches for it, since a copy
+ * cannot have the later without the earlier. Thread-safe, but only one thread beats.
  */
 final class OlderCopies {
-  private static final String WARNING = "older-copy";
+  /**
+   * Before an object's name: the operator's word that it is lost, with all else that is lacking.
+   */
+  private static final String CONSENT = "give-up-";
 
-  /** How many marks a node may have left in a copy before it was warned. */
+  private static final String GIVEN_UP = "given-up/";
+
+  /** How many marks a node may have left in a copy before it heard what that lacks. */
   private static final int BEATS_UNWARNED = 3;
 
-  private record Write(String key, long beat) {}
+  /** Objects that were saved before this node's last write, or if it is empty, its last mark. */
+  record Vouched(Set<String> keys, Optional<String> lastWrite) {}
 
   private final Bucket bucket;
-  private volatile Optional<Write> lastWrite = Optional.empty();
+  private final AtomicReference<Vouched> vouched =
+      new AtomicReference<>(new Vouched(Set.of(), Optional.empty()));
   private long trustedBeat;
 
   OlderCopies(Bucket bucket) {
     this.bucket = bucket;
   }
 
-  void wrote(String key, long beat) {
-    lastWrite = Optional.of(new Write(key, beat));
+  Vouched vouched() {
+    return Objects.requireNonNull(vouched.get());
+  }
+
+  /** For a bucket that has this node's last mark. */
+  Optional<String> whyOlder(Set<String> saved, Vouched known) throws IOException {
+    List<String> lacking = new ArrayList<>();
+    for (String key :
+        Iterables.concat(Sets.difference(saved, known.keys), known.lastWrite.stream().toList())) {
+      if (!bucket.has(key) && !bucket.has(GIVEN_UP + nameOf(key))) {
+        lacking.add(key);
+      }
+    }
+    if (lacking.isEmpty() || giveUpIfAllowed(lacking)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s lacks the saved object %s, so it is an older copy, or is not mounted. Put the right one back. If that is lost for good, restart every node, and then create the empty object %s"
+            .formatted(bucket, lacking.getFirst(), CONSENT + nameOf(lacking.getFirst())));
+  }
+
+  /** The consent is used up, so that it cannot excuse a later loss. */
+  private boolean giveUpIfAllowed(List<String> lacking) throws IOException {
+    for (String named : lacking) {
+      if (bucket.has(CONSENT + nameOf(named))) {
+        for (String key : lacking) {
+          bucket.put(GIVEN_UP + nameOf(key), new byte[0]);
+        }
+        bucket.delete(CONSENT + nameOf(named));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String nameOf(String key) {
+    return key.substring(key.lastIndexOf('/') + 1);
+  }
+
+  void wrote(String key, Set<String> found) {
+    vouched.set(new Vouched(found, Optional.of(key)));
+  }
+
+  /** A write that raced with the mark still has to be looked for. */
+  void marked(Set<String> found, Vouched before) {
+    vouched.compareAndSet(before, new Vouched(found, Optional.empty()));
+  }
+
+  /** The bucket may not be the one in which they were found. */
+  void forgetWhatWasFound() {
+    vouched.updateAndGet(it -> new Vouched(Set.of(), it.lastWrite));
   }
 
   /**
+   * The marks give away a copy that lacks only files that no message cites yet.
+   *
    * @param found this node's mark, as it has just been read
-   * @param left the last mark that it wrote
    * @param wasInUse whether all was well until now
    */
-  void check(long found, long left, boolean wasInUse) throws IOException {
-    Optional<String> lacking = warning();
-    if (lacking.isEmpty()) {
-      lacking = warnOfOwnFile(found);
-    }
-    if (lacking.isPresent()) {
-      trustedBeat = Math.min(trustedBeat, left - BEATS_UNWARNED);
-      throw new IOException(
-          "%s is an older copy, which lacks the saved object %s. Put the newer one back. If that is lost for good, restart every node, and then delete the object %s"
-              .formatted(bucket, lacking.get(), WARNING));
-    }
+  void checkMark(long found, boolean wasInUse) throws IOException {
     if (found < trustedBeat) {
       throw new IOException(
           bucket
@@ -56,23 +108,7 @@ final class OlderCopies {
     }
   }
 
-  /** A warning holds until the object that it names has been copied too. */
-  private Optional<String> warning() throws IOException {
-    Optional<String> key = bucket.get(WARNING).map(it -> new String(it, UTF_8));
-    if (key.isPresent() && bucket.get(key.get()).isPresent()) {
-      bucket.delete(WARNING);
-      return Optional.empty();
-    }
-    return key;
-  }
-
-  private Optional<String> warnOfOwnFile(long found) throws IOException {
-    // The next mark may have raced with the write. Any later one vouches for it.
-    Optional<String> key = lastWrite.filter(it -> found <= it.beat + 1).map(Write::key);
-    if (key.isEmpty() || bucket.get(key.get()).isPresent()) {
-      return Optional.empty();
-    }
-    bucket.put(WARNING, key.get().getBytes(UTF_8));
-    return key;
+  void distrustMarksNear(long beat) {
+    trustedBeat = Math.min(trustedBeat, beat - BEATS_UNWARNED);
   }
 }

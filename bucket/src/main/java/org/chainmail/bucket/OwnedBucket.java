@@ -1,20 +1,24 @@
 package org.chainmail.bucket;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A node's bucket, which it uses only while that is seen to be its cluster's: it has the recorded
- * identity, most referees write to it too, and no other copy of the cluster is in charge of it. One
- * thread keeps calling {@link #tend}. The rest is thread-safe.
+ * identity and the files that were saved last, most referees write to it too, and no other copy of
+ * the cluster is in charge of it. One thread keeps calling {@link #tend}. The rest is thread-safe.
  */
 public final class OwnedBucket implements Bucket {
   public static final int TENDINGS_A_BEAT = 8;
 
   private static final int BEATS_OF_PATIENCE = 3;
+  private static final int BEATS_FOR_LEADERS = 15;
   private static final String TRIAL = "chainmail-trial";
 
   private record Pulse(Marks.Run run, long beat) {}
@@ -27,14 +31,17 @@ public final class OwnedBucket implements Bucket {
   private final Sharers sharers;
   private final Rivals rivals;
   private final OlderCopies olderCopies;
+  private final LastSaved lastSaved = new LastSaved();
 
   private volatile Pulse pulse;
   private volatile Optional<String> problem = Optional.empty();
+  private volatile Optional<String> whyOlder = Optional.empty();
   private volatile boolean hasIdentity = true;
   private volatile boolean isShared;
   private volatile boolean isInCharge;
   private long beatenAtNanos;
   private int tendingsInDoubt;
+  private int tendingsUnheard;
 
   /**
    * @param beat how often it changes its mark
@@ -68,7 +75,7 @@ public final class OwnedBucket implements Bucket {
 
   /** Why it cannot be used, unless it is only too early to say. */
   public Optional<String> problem() {
-    return problem;
+    return problem.or(() -> whyOlder);
   }
 
   /** False while a cluster that has had no such bucket is being given one. */
@@ -77,6 +84,10 @@ public final class OwnedBucket implements Bucket {
   }
 
   public boolean mayAdd() {
+    return isOwn() && whyOlder.isEmpty() && (use == BucketUse.BACKUP || lastSaved.isKnown());
+  }
+
+  private boolean isOwn() {
     return isShared && problem.isEmpty() && (use == BucketUse.FILES || isInCharge);
   }
 
@@ -99,30 +110,59 @@ public final class OwnedBucket implements Bucket {
     if (tenants.referees().isEmpty() || (!isDue && problem.isPresent())) {
       return;
     }
+    boolean wasKnown = lastSaved.isKnown();
+    if (use == BucketUse.FILES) {
+      lastSaved.listen(tenants);
+    }
     try {
-      if (isDue) {
+      if (isDue || wasKnown != lastSaved.isKnown()) {
         beatenAtNanos = nowNanos;
         identity.check(tenants);
         beat(tenants);
       }
       compareWithReferees(tenants);
       takeCharge(tenants, nowNanos);
+      awaitShards(tenants);
+      adopt(tenants);
       problem = Optional.empty();
     } catch (IOException e) {
       problem = Optional.of(String.valueOf(e.getMessage()));
     }
-    hasIdentity = identity.expected(tenants).isPresent();
+    hasIdentity = identity.expected(tenants).isPresent() || whyOlder.isPresent();
   }
 
   private void beat(Tenants tenants) throws IOException {
-    long found = marks.of(pulse.run).beat();
     Marks.Run run = pulse.run;
-    if (use == BucketUse.BACKUP && found < pulse.beat) {
+    long found = marks.of(run).beat();
+    if (use == BucketUse.FILES) {
+      beatAfterLooking(found, tenants);
+    } else if (found < pulse.beat) {
       marks.delete(run);
-      run = new Marks.Run(run.node(), run.number() + 1);
-    } else if (use == BucketUse.FILES) {
-      olderCopies.check(found, pulse.beat, mayAdd());
+      leaveMark(new Marks.Run(run.node(), run.number() + 1), tenants);
+    } else {
+      leaveMark(run, tenants);
     }
+  }
+
+  private void beatAfterLooking(long foundBeat, Tenants tenants) throws IOException {
+    boolean wasInUse = mayAdd();
+    if (foundBeat < pulse.beat) {
+      olderCopies.forgetWhatWasFound();
+    }
+    Set<String> saved = ImmutableSet.copyOf(lastSaved.keys());
+    OlderCopies.Vouched known = olderCopies.vouched();
+    whyOlder = olderCopies.whyOlder(saved, known);
+    if (whyOlder.isPresent()) {
+      olderCopies.distrustMarksNear(pulse.beat);
+    }
+    olderCopies.checkMark(foundBeat, wasInUse && whyOlder.isEmpty());
+    leaveMark(pulse.run, tenants);
+    if (whyOlder.isEmpty()) {
+      olderCopies.marked(saved, known);
+    }
+  }
+
+  private void leaveMark(Marks.Run run, Tenants tenants) throws IOException {
     Pulse next = new Pulse(run, pulse.beat + 1);
     marks.put(run, new Marks.Mark(next.beat, isInCharge && tenants.isHeardByAll()));
     pulse = next;
@@ -145,8 +185,7 @@ public final class OwnedBucket implements Bucket {
         use == BucketUse.FILES ? with.size() > referees.size() / 2 : with.size() >= against.size();
     if (isShared) {
       tendingsInDoubt = 0;
-      identity.proposeIfNone(tenants);
-      tell(tenants);
+
     } else if (!against.isEmpty()) {
       throw new IOException(
           "%s is not where the nodes %s keep '%s'. Every node must name the same bucket"
@@ -156,6 +195,35 @@ public final class OwnedBucket implements Bucket {
           "most of the nodes %s must be seen to use %s too. Start them, with that setting"
               .formatted(referees, bucket));
     }
+  }
+
+  private void awaitShards(Tenants tenants) throws IOException {
+    if (use == BucketUse.FILES
+        && !lastSaved.isKnown()
+        && ++tendingsUnheard > BEATS_FOR_LEADERS * TENDINGS_A_BEAT) {
+      throw new IOException(
+          "the shards %s must have a leader, to say which files %s should hold"
+              .formatted(lastSaved.unheard(tenants), bucket));
+    }
+  }
+
+  /** A place without a label may be an unmounted share's, so every shard must have had its say. */
+  private void adopt(Tenants tenants) throws IOException {
+    if (isShared
+        && identity.expected(tenants).isEmpty()
+        && (use == BucketUse.BACKUP || holdsWhatWasSaved(tenants))) {
+      identity.propose();
+      tell(tenants);
+    }
+  }
+
+  private boolean holdsWhatWasSaved(Tenants tenants) throws IOException {
+    return lastSaved.isKnown()
+        && whyOlder.isEmpty()
+        && (lastSaved.unheard(tenants).isEmpty() || identity.isLabelled())
+        && olderCopies
+            .whyOlder(ImmutableSet.copyOf(lastSaved.keys()), olderCopies.vouched())
+            .isEmpty();
   }
 
   private void takeCharge(Tenants tenants, long nowNanos) throws IOException {
@@ -177,7 +245,7 @@ public final class OwnedBucket implements Bucket {
   /** A share can go between two beats, so each call looks for this node's mark itself. */
   private void require(boolean isAllowed) throws IOException {
     if (!isAllowed) {
-      throw new IOException(problem.orElse(bucket + " is still being checked"));
+      throw new IOException(problem().orElse(bucket + " is still being checked"));
     }
     Pulse last = pulse;
     if (marks.of(last.run).beat() < last.beat) {
@@ -188,11 +256,30 @@ public final class OwnedBucket implements Bucket {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    require(mayAdd());
+    put(key, content, List.of());
+  }
+
+  /**
+   * Fails in an older copy, but writes there all the same. The shard has logged the name by now,
+   * and a modified device that cited an object that is nowhere would stop everyone's files.
+   *
+   * @param savedBefore what the shard's leader has just named, which its reports may not have yet
+   */
+  public void put(String key, byte[] content, List<String> savedBefore) throws IOException {
+    require(isOwn() && (whyOlder.isPresent() || mayAdd()));
+    Set<String> saved = ImmutableSet.copyOf(Iterables.concat(savedBefore, lastSaved.keys()));
+    OlderCopies.Vouched known = olderCopies.vouched();
+    Optional<String> older = olderCopies.whyOlder(saved, known);
     bucket.put(key, content);
+    if (older.isEmpty()) {
+      older = olderCopies.whyOlder(saved, known);
+    }
+    if (older.isPresent()) {
+      throw new IOException(older.get());
+    }
     require(mayAdd());
-    if (!key.equals(fixedMarkOf(pulse.run.node()))) {
-      olderCopies.wrote(key, pulse.beat);
+    if (use == BucketUse.FILES && !key.equals(fixedMarkOf(pulse.run.node()))) {
+      olderCopies.wrote(key, saved);
     }
   }
 

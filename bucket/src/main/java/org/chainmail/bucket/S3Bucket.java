@@ -88,6 +88,18 @@ final class S3Bucket implements Bucket {
   }
 
   @Override
+  public boolean has(String key) throws IOException {
+    try {
+      client.headObject(head -> head.bucket(address.bucket()).key(address.prefix() + key));
+      return true;
+    } catch (NoSuchKeyException _) {
+      return false;
+    } catch (SdkException e) {
+      throw explained(e);
+    }
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     try {
       client.deleteObject(delete -> delete.bucket(address.bucket()).key(address.prefix() + key));

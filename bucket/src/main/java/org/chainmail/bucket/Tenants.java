@@ -30,4 +30,15 @@ public interface Tenants {
   Optional<String> recorded(String name);
 
   void tell(Word own);
+
+  int shardCount();
+
+  /** The keys of the files that a shard saved last. Empty unless its leader says. */
+  Optional<List<String>> lastSavedIn(int shard);
+
+  /** Whether its leader will never say, since it is of release 0.5.0 or has no bucket. */
+  boolean hasMuteLeader(int shard);
+
+  /** For the shards that this node leads. */
+  void tellLastSaved(Map<Integer, List<String>> byShard);
 }

@@ -57,6 +57,11 @@ final class TimedBucket implements Bucket {
   }
 
   @Override
+  public boolean has(String key) throws IOException {
+    return call(limit, () -> bucket.has(key));
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     run(limit, () -> bucket.delete(key));
   }

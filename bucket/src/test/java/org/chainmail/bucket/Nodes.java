@@ -1,5 +1,6 @@
 package org.chainmail.bucket;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Nodes {
   private final Map<String, OwnedBucket> running = new TreeMap<>();
   private final Map<String, Tenants.Word> words = new HashMap<>();
   private final Map<String, String> recorded = new HashMap<>();
+  private List<String> lastSaved = List.of();
   private long nanos;
 
   Nodes(BucketUse use, String hospital) {
@@ -30,6 +32,7 @@ final class Nodes {
   Nodes restoredCopy() {
     Nodes copy = new Nodes(use, hospital);
     copy.recorded.putAll(recorded);
+    copy.lastSaved = lastSaved;
     return copy;
   }
 
@@ -45,6 +48,23 @@ final class Nodes {
 
   OwnedBucket on(String node) {
     return running.get(node);
+  }
+
+  /** An upload, and the message that cites it, in the cluster's one shard. */
+  boolean send(String node, List<String> saved) {
+    String key = "shard-0/" + RUNS.incrementAndGet();
+    try {
+      on(node).put(key, new byte[] {1, 2, 3}, lastSaved);
+      lastSaved = List.of(key);
+      return saved.add(key);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** As in a map that release 0.5.0 wrote. */
+  void forgetIdentities() {
+    recorded.clear();
   }
 
   /** Four make a second. */
@@ -82,6 +102,24 @@ final class Nodes {
       public Optional<String> recorded(String name) {
         return Optional.ofNullable(recorded.get(name));
       }
+
+      @Override
+      public int shardCount() {
+        return 1;
+      }
+
+      @Override
+      public Optional<List<String>> lastSavedIn(int shard) {
+        return Optional.of(lastSaved);
+      }
+
+      @Override
+      public boolean hasMuteLeader(int shard) {
+        return false;
+      }
+
+      @Override
+      public void tellLastSaved(Map<Integer, List<String>> byShard) {}
 
       @Override
       public void tell(Tenants.Word own) {

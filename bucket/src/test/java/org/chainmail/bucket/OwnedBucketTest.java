@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OwnedBucketTest {
-  private static final byte[] SCAN = {1, 2, 3};
+
   private static final int A_WHILE = 60;
 
   /** An address, at which any set of objects can be mounted. */
@@ -88,10 +88,10 @@ class OwnedBucketTest {
     for (int step = 0; step < 8; step++) {
       Mount older = real.copyTo("older");
       nodes.tend(A_WHILE);
-      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> send(nodes.on(node), saved));
+      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> nodes.send(node, saved));
       String one = Nodes.NAMES.get(random.nextInt(3));
       TreeMap<String, byte[]> right = real.objects;
-      switch (random.nextInt(5)) {
+      switch (random.nextInt(7)) {
         case 0 -> {
           real.objects = new TreeMap<>();
           sendSome(nodes, random, saved);
@@ -104,6 +104,21 @@ class OwnedBucketTest {
           real = real.copyTo("moved " + step);
           right = real.objects;
           nodes.startAll(real).start(one, overlooked);
+        }
+        case 4 -> {
+          Mount momentsOld = real.copyTo("moments old");
+          assertThat(nodes.send(one, saved)).isTrue();
+          real.objects = momentsOld.objects;
+          if (random.nextBoolean()) {
+            nodes.start(one, real);
+          }
+        }
+        case 5 -> {
+          real.objects = random.nextBoolean() ? older.objects : new TreeMap<>();
+          if (random.nextBoolean()) {
+            nodes.forgetIdentities();
+          }
+          nodes.startAll(real);
         }
         default -> rehearse(nodes, real, saved);
       }
@@ -126,17 +141,8 @@ class OwnedBucketTest {
 
   private static void sendSome(Nodes nodes, SplittableRandom random, List<String> saved) {
     for (int file = 0; file < 8; file++) {
-      send(nodes.on(Nodes.NAMES.get(random.nextInt(3))), saved);
+      nodes.send(Nodes.NAMES.get(random.nextInt(3)), saved);
       nodes.tend(random.nextInt(10));
-    }
-  }
-
-  private static boolean send(OwnedBucket bucket, List<String> saved) {
-    try {
-      bucket.put("shard-0/" + saved.size(), SCAN);
-      return saved.add("shard-0/" + saved.size());
-    } catch (IOException _) {
-      return false;
     }
   }
 
@@ -153,21 +159,21 @@ class OwnedBucketTest {
       nodes.tend(A_WHILE + random.nextInt(8));
       List<String> saved = new ArrayList<>();
       Mount older = place.copyTo("older");
-      assertThat(send(nodes.on(Nodes.NAMES.get(random.nextInt(3))), saved)).isTrue();
+      assertThat(nodes.send(Nodes.NAMES.get(random.nextInt(3)), saved)).isTrue();
       nodes.tend(random.nextInt(20));
       TreeMap<String, byte[]> right = place.objects;
 
       place.objects = older.objects;
-      nodes.tend(2 * OwnedBucket.TENDINGS_A_BEAT);
+      nodes.tend(random.nextInt(2 * OwnedBucket.TENDINGS_A_BEAT));
       if (random.nextBoolean()) {
         nodes.startAll(place);
       }
       nodes.tend(random.nextInt(A_WHILE));
-      assertThat(Nodes.NAMES).as("seed %d", seed).noneMatch(node -> send(nodes.on(node), saved));
+      assertThat(Nodes.NAMES).as("seed %d", seed).noneMatch(node -> nodes.send(node, saved));
 
       place.objects = right;
       nodes.tend(A_WHILE);
-      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> send(nodes.on(node), saved));
+      assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> nodes.send(node, saved));
     }
   }
 
@@ -176,14 +182,14 @@ class OwnedBucketTest {
     Nodes nodes = hospital(BucketUse.FILES);
     List<String> saved = new ArrayList<>();
     Mount older = share.copyTo("older");
-    assertThat(send(nodes.on("n1"), saved)).isTrue();
+    assertThat(nodes.send("n1", saved)).isTrue();
     nodes.start("n1", share);
     nodes.tend(A_WHILE);
 
     share.objects = older.objects;
     nodes.tend(A_WHILE);
 
-    assertThat(Nodes.NAMES).noneMatch(node -> send(nodes.on(node), saved));
+    assertThat(Nodes.NAMES).noneMatch(node -> nodes.send(node, saved));
   }
 
   @Test
@@ -191,15 +197,20 @@ class OwnedBucketTest {
     Nodes nodes = hospital(BucketUse.FILES);
     List<String> saved = new ArrayList<>();
     Mount older = share.copyTo("older");
-    assertThat(send(nodes.on("n1"), saved)).isTrue();
+    assertThat(nodes.send("n1", saved)).isTrue();
     share.objects = older.objects;
-    assertThat(nodes.tend(A_WHILE).on("n2").problem().orElse("")).contains("older-copy");
+    assertThat(nodes.tend(A_WHILE).on("n2").problem().orElse("")).contains("older copy");
 
     nodes.startAll(share).tend(A_WHILE);
-    share.delete("older-copy");
+    String advice = nodes.on("n2").problem().orElseThrow();
+    share.put(advice.substring(advice.lastIndexOf(' ') + 1), new byte[0]);
     nodes.tend(A_WHILE);
+    Mount settled = share.copyTo("settled");
+    assertThat(Nodes.NAMES).allMatch(node -> nodes.send(node, saved));
 
-    assertThat(Nodes.NAMES).allMatch(node -> send(nodes.on(node), saved));
+    share.objects = settled.objects;
+    nodes.startAll(share).tend(A_WHILE);
+    assertThat(Nodes.NAMES).as("after another loss").noneMatch(node -> nodes.send(node, saved));
   }
 
   @Test

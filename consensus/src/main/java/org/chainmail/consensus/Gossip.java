@@ -87,7 +87,7 @@ final class Gossip {
       hubs = Groups.hubs(map);
       peers = Groups.peersOf(self, map);
     }
-    NodeReport own =
+    NodeReport.Builder draft =
         NodeReport.newBuilder()
             .setFounding(map.getFounding())
             .setMapVersion(map.getVersion())
@@ -110,8 +110,9 @@ final class Gossip {
                     ? Remoteness.neighbourMicros(self, map, links::distanceNanos)
                     : 0)
             .addAllUnreachable(peers.stream().filter(node -> !links.isUp(node)).toList())
-            .addAllSuspected(peers.stream().filter(links::isSuspected).toList())
-            .build();
+            .addAllSuspected(peers.stream().filter(links::isSuspected).toList());
+    reports.ownLastSaved().ifPresent(draft::setLastSaved);
+    NodeReport own = draft.build();
     // Equal reports stay one object, so that each link's comparison is of references.
     whole = own.equals(whole) ? whole : own;
     NodeReport roles = rolesOf(own);

@@ -1,11 +1,13 @@
 package org.chainmail.consensus.placement;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.chainmail.bucket.BucketUse;
 import org.chainmail.bucket.Tenants;
 import org.chainmail.consensus.peer.BucketReport;
 import org.chainmail.consensus.peer.ClusterMap;
+import org.chainmail.consensus.peer.LastSavedFiles;
 
 /** Those who share a bucket, by the map and the nodes' reports. The meta group referees. */
 public record MapTenants(BucketUse use, String self, ClusterMap map, NodeReports reports)
@@ -43,6 +45,36 @@ public record MapTenants(BucketUse use, String self, ClusterMap map, NodeReports
   @Override
   public Optional<String> recorded(String name) {
     return Optional.ofNullable(map.getBucketsMap().get(name));
+  }
+
+  @Override
+  public int shardCount() {
+    return Groups.shardCount(map);
+  }
+
+  @Override
+  public Optional<List<String>> lastSavedIn(int shard) {
+    return reports
+        .leaderName(shard)
+        .map(leader -> reports.of(leader).getLastSaved().getShardsMap().get(shard))
+        .map(LastSavedFiles.Keys::getKeysList);
+  }
+
+  @Override
+  public boolean hasMuteLeader(int shard) {
+    return reports
+        .leaderName(shard)
+        .filter(it -> !reports.of(it).hasLastSaved() && reports.isUp(it))
+        .isPresent();
+  }
+
+  @Override
+  public void tellLastSaved(Map<Integer, List<String>> byShard) {
+    LastSavedFiles.Builder files = LastSavedFiles.newBuilder();
+    byShard.forEach(
+        (shard, keys) ->
+            files.putShards(shard, LastSavedFiles.Keys.newBuilder().addAllKeys(keys).build()));
+    reports.setOwnLastSaved(files.build());
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.BucketReport;
+import org.chainmail.consensus.peer.LastSavedFiles;
 import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.ReplicaReport;
 
@@ -17,6 +18,16 @@ public final class NodeReports {
   private final Map<String, NodeReport> byNode = new ConcurrentHashMap<>();
   private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
   private final Map<String, BucketReport> ownBuckets = new ConcurrentHashMap<>();
+
+  private volatile Optional<LastSavedFiles> ownLastSaved = Optional.empty();
+
+  public Optional<LastSavedFiles> ownLastSaved() {
+    return ownLastSaved;
+  }
+
+  void setOwnLastSaved(LastSavedFiles files) {
+    ownLastSaved = Optional.of(files);
+  }
 
   /** What this node is to report of its buckets, by setting. */
   public Map<String, BucketReport> ownBuckets() {

@@ -7,15 +7,18 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
+import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
+import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
@@ -126,10 +129,7 @@ final class LostEntries {
     DeviceFrame.Builder frame =
         showing(receipt, previous, Lists.transform(page, StoredEntry::entry), path);
     if (revocations.level().isAtLeast(Level.THREE)) {
-      frame
-          .getShowReceiptBuilder()
-          .getLostBuilder()
-          .addAllChunks(citedByCorrections(id, from, last));
+      frame.getShowReceiptBuilder().getLostBuilder().addAllChunks(citedByCorrections(id, page));
     }
     requests.askInBackground(
         id.shard(),
@@ -144,9 +144,17 @@ final class LostEntries {
   }
 
   /** A correction keeps its file, which the relay would otherwise erase with the first version. */
-  private List<ByteString> citedByCorrections(ConversationId id, long from, long through) {
-    return Item.messagesIn(conversations.get(id).timeline().stored(from, through).orElse(List.of()))
-        .stream()
+  private List<ByteString> citedByCorrections(ConversationId id, List<StoredEntry> page) {
+    ActiveConversation conversation = conversations.get(id);
+    Optional<List<Item>> shown =
+        conversation.timeline().stored(page.getFirst().index(), page.getLast().index());
+    List<Message> read = Item.messagesIn(shown.orElse(List.of()));
+    if (shown.isEmpty()
+        || conversation.state.view().shown() < page.getLast().index()
+        || read.stream().anyMatch(it -> it.legibility() == Message.Legibility.AWAITING_KEY)) {
+      return List.of(Protos.bytes(Hash.ZERO)); // They may cite any file.
+    }
+    return read.stream()
         .flatMap(message -> message.payload().flatMap(Content::in).stream())
         .filter(content -> content.corrects().isPresent())
         .flatMap(content -> content.file().stream())

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Attachment;
@@ -16,7 +18,6 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedBucket;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -188,13 +189,28 @@ class BucketFilesTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "the correction's file")
-  void itKeepsItAtLevelTwoAsWell() {
-    eraseTheFirstVersionAfterARestore(new Ward(Level.TWO));
+  void itKeepsItThoughTheDeviceThatHandedItBackHadNoKey() {
+    Ward it = Ward.withBucket();
+    Attachment scan = it.sendScan();
+    Message first = it.messagesOn(it.doctor, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    it.post(it.doctor, Content.of("the LEFT hip").correcting(first));
+    Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
+    SimulatedDevice keyless = it.enrol("nurse");
+    assertThat(it.summaryOn(keyless, it.ward).head().index()).isGreaterThan(first.index());
+    it.restore(backup);
+    it.settle();
+    Stream.of(it.sister, it.doctor, it.nurse).forEach(SimulatedDevice::start);
+    it.settle();
+
+    eraseTheFirstVersion(it, first, scan);
+
+    long end = it.summaryOn(it.sister, it.ward).head().index() + 1;
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(end))).isInstanceOf(Outcome.Saved.class);
+    assertThat(it.tryDownload(scan)).asString().contains("NOT_FOUND");
   }
 
   @Test
-  @KnownIssue(failsAt = "an upload to the empty folder")
   void nodesThatAllFirstStartThisReleaseWithTheShareUnmountedTakeNoFile() {
     Ward it = Ward.withBucket();
     it.sendScan();
@@ -207,7 +223,6 @@ class BucketFilesTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "an upload to the older copy")
   void nodesThatWereAllStoppedWhileAnOlderCopyWasMountedTakeNoFile() {
     Ward it = Ward.withBucket();
     it.sendScan();
@@ -219,6 +234,40 @@ class BucketFilesTest {
         .isInstanceOf(String.class);
   }
 
+  @Test
+  void aCopyThatIsMomentsOldTakesNoFileAtAnyGateway() {
+    Ward it = Ward.withBucket();
+    List<SimulatedDevice> phones = Stream.generate(() -> it.enrol("doctor")).limit(4).toList();
+    for (SimulatedDevice phone : phones) {
+      it.world.runFor(Duration.ofSeconds(20));
+      Map<String, byte[]> copy = it.bucket.copy();
+      it.sendScan();
+      Map<String, byte[]> right = it.bucket.copy();
+      it.bucket.mount(copy);
+
+      for (int attempt = 0; attempt < 20; attempt++) {
+        assertThat(it.tryUpload(phone)).asString().contains("storage for files");
+        it.world.runFor(Duration.ofMillis(200));
+      }
+      it.bucket.mount(right);
+    }
+  }
+
+  @Test
+  void anAlteredObjectIsReportedThoughNobodyOpensItUntilItIsMended() {
+    Ward it = Ward.withBucket();
+    it.sendScan();
+    Map.Entry<String, byte[]> object = it.bucket.chunks().entrySet().iterator().next();
+
+    object.getValue()[0] ^= 1;
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.filesProblems()).singleElement().asString().contains(object.getKey());
+
+    object.getValue()[0] ^= 1;
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.filesProblems()).isEmpty();
+  }
+
   private static void eraseTheFirstVersionAfterARestore(Ward it) {
     Attachment scan = it.upload();
     it.post(it.doctor, Content.of("the hip").with(scan));
@@ -227,7 +276,10 @@ class BucketFilesTest {
     it.post(it.doctor, Content.of("the LEFT hip").correcting(first));
     it.restore(backup);
     it.settle();
+    eraseTheFirstVersion(it, first, scan);
+  }
 
+  private static void eraseTheFirstVersion(Ward it, Message first, Attachment scan) {
     assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
         .isInstanceOf(Outcome.Saved.class);
     it.outlastTheBackups();

@@ -7,8 +7,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -49,6 +51,7 @@ public final class FileBucket {
   private volatile Optional<String> problem = Optional.empty();
   private volatile boolean hasWritten;
   private final AtomicInteger tendings = new AtomicInteger();
+  private final Map<Integer, List<String>> lastSaved = new HashMap<>();
   private volatile Optional<String> lost = Optional.empty();
   private volatile int lostAtTending;
 
@@ -95,7 +98,7 @@ public final class FileBucket {
             () ->
                 lost.map(
                     key ->
-                        "%s has lost the object %s. The log names any others"
+                        "%s has lost or altered the object %s. The log names any others"
                             .formatted(bucket, key)));
   }
 
@@ -103,6 +106,16 @@ public final class FileBucket {
   public void stillLacks(String key) {
     lostAtTending = tendings.get();
     lost = Optional.of(key);
+  }
+
+  /** Empty for a shard that this node does not lead. It does not block. */
+  public synchronized void tellLastSaved(int shard, Optional<List<String>> keys) {
+    lastSaved.compute(shard, (_, _) -> keys.orElse(null));
+    tellLastSaved();
+  }
+
+  private synchronized void tellLastSaved() {
+    tenants.get().tellLastSaved(Map.copyOf(lastSaved));
   }
 
   /** Lists the folders that they are in. */
@@ -133,6 +146,7 @@ public final class FileBucket {
 
   /** One thread keeps calling it, so an outage and its end show though nobody sends a file. */
   public void tend(long nowNanos) {
+    tellLastSaved();
     Optional<String> before = bucket.problem();
     bucket.tend(tenants.get(), nowNanos);
     if (tendings.get() - lostAtTending > TENDINGS_A_TRIAL) {
@@ -157,7 +171,7 @@ public final class FileBucket {
     if ((problem.isPresent() || bucket.problem().isPresent() || (!hasWritten && bucket.mayAdd()))
         && trials.tryAcquire()) {
       try {
-        put(OwnedBucket.fixedMarkOf(self), new byte[bytes]);
+        put(OwnedBucket.fixedMarkOf(self), new byte[bytes], List.of());
         hasWritten = true;
       } catch (IOException _) {
         // It has been logged.
@@ -168,11 +182,11 @@ public final class FileBucket {
     return problem.isEmpty() && bucket.mayAdd();
   }
 
-  public void put(String key, byte[] chunk) throws IOException {
+  public void put(String key, byte[] chunk, List<String> savedBefore) throws IOException {
     written.increment(
         call(
             () -> {
-              bucket.put(key, chunk);
+              bucket.put(key, chunk, savedBefore);
               return chunk.length;
             }));
     problem = Optional.empty();

@@ -220,7 +220,10 @@ final class FileTransfers {
     try {
       if (frame.hasPutChunk()) {
 
-        bucket.put(place.getKey(), frame.getPutChunk().getData().toByteArray());
+        bucket.put(
+            place.getKey(),
+            frame.getPutChunk().getData().toByteArray(),
+            place.getSavedBeforeList());
         return answer.setDone(Done.getDefaultInstance()).build();
       }
       Optional<byte[]> chunk =

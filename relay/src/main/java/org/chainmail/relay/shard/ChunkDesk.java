@@ -16,6 +16,7 @@ import org.chainmail.relay.peer.FileAnswer;
 import org.chainmail.relay.peer.FileRequest;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.LateOrders;
+import org.chainmail.relay.store.RecentObjects;
 import org.chainmail.relay.store.StoredObjects;
 import org.chainmail.wire.relay.Chunk;
 import org.chainmail.wire.relay.Done;
@@ -91,7 +92,10 @@ record ChunkDesk(
     if (!store.objects().holds(conversation, digest)) {
       throw RequestRefused.busy("the chunk has just been erased");
     }
-    return place;
+    return place.toBuilder()
+        .setPlace(
+            place.getPlace().toBuilder().addAllSavedBefore(new RecentObjects(store).lastSaved()))
+        .build();
   }
 
   CompletableFuture<FileAnswer> get(Caller caller, GetChunk request) {

@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.frames.Protos;
 import org.chainmail.relay.command.ChunkObject;
@@ -16,6 +18,7 @@ import org.chainmail.relay.files.FileBucket;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.LateOrders;
 import org.chainmail.relay.store.ObjectSweep;
+import org.chainmail.relay.store.RecentObjects;
 import org.chainmail.relay.store.StoredObjects;
 
 /**
@@ -35,23 +38,52 @@ final class ObjectKeeper {
   private final FileBucket bucket;
   private final ShardServices services;
   private final ObjectSweep sweep = new ObjectSweep();
-  private final ObjectAudit audit;
+  private final int shard;
+  private final List<ObjectAudit> audits;
   private final Counter moved;
   private CompletableFuture<Void> batch = CompletableFuture.allOf();
   private int stepsToRest;
+  private Optional<ChunkObject> standIn = Optional.empty();
+  private boolean hasNoStandIn;
 
-  ObjectKeeper(FileBucket bucket, ShardServices services) {
+  ObjectKeeper(int shard, FileBucket bucket, ShardServices services) {
+    this.shard = shard;
     this.bucket = bucket;
     this.services = services;
-    audit = new ObjectAudit(bucket, services.scheduler());
+    audits =
+        Stream.of(ObjectAudit.Method.values())
+            .map(it -> new ObjectAudit(it, bucket, services.scheduler()))
+            .toList();
     moved =
         Counter.builder("chainmail.files.moved.bytes")
             .description("Bytes of files moved from the nodes' disks to the bucket")
             .register(services.meters());
   }
 
+  /** In place of a step, while the node does not lead. */
+  void rest() {
+    hasNoStandIn = false;
+    bucket.tellLastSaved(shard, Optional.empty());
+  }
+
+  /** Any saved file stands in for the last, if release 0.5.0 saved that, or it has been erased. */
+  private List<String> lastSaved(ChainStore store) {
+    List<String> keys = new RecentObjects(store).lastSaved();
+    if (!keys.isEmpty()) {
+      standIn = Optional.empty();
+      hasNoStandIn = false;
+      return keys;
+    }
+    if (!hasNoStandIn && standIn.filter(store.objects()::isUnchanged).isEmpty()) {
+      standIn = ObjectSweep.anyCitedObject(store);
+      hasNoStandIn = standIn.isEmpty();
+    }
+    return standIn.map(StoredObjects::keyOf).stream().toList();
+  }
+
   void step(ChainStore store, Sequencer log) {
-    audit.step(store);
+    bucket.tellLastSaved(shard, Optional.of(lastSaved(store)));
+    audits.forEach(audit -> audit.step(store));
     if (!batch.isDone() || --stepsToRest > 0) {
       return;
     }
@@ -94,7 +126,7 @@ final class ObjectKeeper {
         throw new IOException(member.node() + " has not been seen to use the bucket");
       }
     }
-    bucket.put(key, chunk.value());
+    bucket.put(key, chunk.value(), List.of());
     if (bucket.get(key, chunk.digest(), true).isEmpty()) {
       throw new IOException("the bucket did not keep " + key);
     }

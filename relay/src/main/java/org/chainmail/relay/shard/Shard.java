@@ -89,7 +89,7 @@ final class Shard implements ShardMachine {
     upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
     salvage = new Salvage(number, services);
-    objects = services.files().map(bucket -> new ObjectKeeper(bucket, services));
+    objects = services.files().map(bucket -> new ObjectKeeper(number, bucket, services));
     onDiskSpace(services.cluster().self(), services.disk().measure());
     entries = services.meters().counter("chainmail.entries.saved");
     refusals = new SpaceRefusals(number, services.meters());
@@ -182,6 +182,8 @@ final class Shard implements ShardMachine {
     Leadership leading = leadership;
     if (leading != null) {
       withStore(current -> objects.ifPresent(keeper -> keeper.step(current, leading.sequencer())));
+    } else {
+      objects.ifPresent(ObjectKeeper::rest);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
@@ -34,12 +35,25 @@ public final class ObjectSweep {
   }
 
   /** The next few objects on which messages depend. */
-  public List<ChunkObject> citedObjects(ChainStore store) {
-    return next(store, Table.CITED_CHUNK, STEP_CITATIONS).stream()
+  public List<ChunkObject> citedObjects(ChainStore store, int citations) {
+    return next(store, Table.CITED_CHUNK, citations).stream()
         .filter(it -> store.objects().holds(it.conversation, it.digest))
         .filter(it -> store.chunks().chunk(it.conversation, it.digest).isEmpty())
         .map(it -> store.objects().of(it.conversation, it.digest))
         .toList();
+  }
+
+  /** May read every citation, but none in a shard that has never used a bucket. */
+  public static Optional<ChunkObject> anyCitedObject(ChainStore store) {
+    ObjectSweep sweep = new ObjectSweep();
+    if (sweep.next(store, Table.OBJECT, 1).isEmpty()) {
+      return Optional.empty();
+    }
+    List<ChunkObject> found;
+    do {
+      found = sweep.citedObjects(store, STEP_CITATIONS);
+    } while (found.isEmpty() && sweep.isAmidCitations());
+    return found.stream().findFirst();
   }
 
   public boolean isAmidCitations() {

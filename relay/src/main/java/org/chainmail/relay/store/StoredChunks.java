@@ -155,6 +155,12 @@ public final class StoredChunks {
         || facts.get(Table.CHUNK, chunkKey(conversation, digest)) != null;
   }
 
+  /** Empty once its user has cited it. */
+  Optional<Upload> upload(UserId user, ConversationId conversation, Hash digest) {
+    byte[] key = key(user.name(), conversation, digest);
+    return Optional.ofNullable(facts.get(Table.UPLOAD, key)).map(it -> Upload.decode(key, it));
+  }
+
   /** For a chunk that is now in the bucket. */
   void dropLocalCopy(ChunkObject object, int bytes, Changes changes) {
     changes.delete(Table.CHUNK, StoredObjects.key(Table.CHUNK, object));
@@ -171,6 +177,17 @@ public final class StoredChunks {
     Encoder citation = Table.CITED_CHUNK.key(state.conversation()).u64(state.head().index());
     changes.put(Table.CITED_CHUNK, citation.hash(digest).toBytes(), Changes.NOTHING);
     changes.delete(Table.UPLOAD, key(sender.name(), state.conversation(), digest));
+  }
+
+  /** A device that cannot read what it hands back cites zeros, which stand for every file there. */
+  List<ByteString> citedByLost(Append lost) {
+    if (!lost.getChunksList().contains(Protos.bytes(Hash.ZERO))) {
+      return lost.getChunksList();
+    }
+    ConversationId conversation = Protos.conversation(lost.getConversation());
+    return citedOnlyBefore(facts, conversation, Long.MAX_VALUE, _ -> {}).stream()
+        .map(Protos::bytes)
+        .toList();
   }
 
   /** Those of some digests that no entry cites. Reads all the conversation's citations. */

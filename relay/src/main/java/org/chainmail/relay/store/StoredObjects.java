@@ -72,6 +72,13 @@ public final class StoredObjects {
             || new StoredChunks(facts).uncitedAmong(conversation, List.of(digest)).isEmpty());
   }
 
+  /** Whether an object that was held still is. */
+  public boolean isUnchanged(ChunkObject object) {
+    ConversationId conversation = Protos.conversation(object.getConversation());
+    Hash digest = Protos.hash(object.getDigest());
+    return holds(conversation, digest) && of(conversation, digest).equals(object);
+  }
+
   boolean isUnwanted(ConversationId conversation, Hash digest) {
     return facts.get(Table.UNWANTED_OBJECT, key(Table.UNWANTED_OBJECT, conversation, digest))
         != null;

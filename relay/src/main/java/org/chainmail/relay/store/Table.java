@@ -63,6 +63,8 @@ enum Table implements KeySpace {
   UNWANTED_OBJECT('U', Family.FACTS),
   /** The time, and an object that is yet to be deleted: the step that released it. */
   RELEASED_OBJECT('V', Family.FACTS),
+  /** No key: see {@link RecentObjects}. Release 0.5.0 passes it over. */
+  RECENT_OBJECTS('N', Family.FACTS),
   /** Conversation, user: a read mark. */
   MARK('m', Family.FACTS),
   /** Conversation: the index from which ordered erasure has yet to be carried out. */

@@ -23,6 +23,7 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
+import org.chainmail.relay.command.ObjectStep;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.command.Prepared;
 import org.chainmail.relay.command.Reader;
@@ -122,8 +123,7 @@ public final class Transaction {
           write(changes -> store.chunks().putInBucket(operation, changes));
           charge(operation, Payer::ordinary, operation.getBucketChunk().getBytes());
         }
-        case OBJECT_STEP ->
-            write(changes -> store.objects().apply(operation.getObjectStep(), changes));
+        case OBJECT_STEP -> write(changes -> takeStep(operation.getObjectStep(), changes));
         case DISCARD -> discard(operation.getDiscard());
         case MARK ->
             write(changes -> StoredMarks.put(operation.getUser(), operation.getMark(), changes));
@@ -212,6 +212,13 @@ public final class Transaction {
     }
   }
 
+  private void takeStep(ObjectStep step, Changes changes) {
+    store.objects().apply(step, changes);
+    if (step.getKind() == ObjectStep.Kind.MOVED) {
+      new RecentObjects(store).noteMoved(step.getObject(), changes);
+    }
+  }
+
   /** Lands those of some lost entries that are past the head, if they extend it. */
   private void takeBack(Append lost, long erasedBefore) {
     ConversationId conversation = Protos.conversation(lost.getConversation());
@@ -229,7 +236,8 @@ public final class Transaction {
             .setIndex(head.index() + 1)
             .setPrevious(Protos.bytes(head.hash()))
             .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
-            .addAllChunks(store.level().isAtLeast(Level.THREE) ? lost.getChunksList() : List.of())
+            .addAllChunks(
+                store.level().isAtLeast(Level.THREE) ? store.chunks().citedByLost(lost) : List.of())
             .build();
     JudgedRun fitting =
         chain.endsAt(head)
@@ -293,6 +301,8 @@ public final class Transaction {
     Entry first = run.entries().getFirst();
     List<Wrap> wraps = withoutRevoked(run.frame().getWrapsList());
     store.keys().put(conversation, first.header().device(), wraps, founds, changes);
+    new RecentObjects(store)
+        .note(first.sender().subject(), conversation, run.frame().getChunksList(), changes);
     for (ByteString chunk : run.frame().getChunksList()) {
       StoredChunks.cite(first.sender().subject(), last, Protos.hash(chunk), changes);
     }

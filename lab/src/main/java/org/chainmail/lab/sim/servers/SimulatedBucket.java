@@ -23,6 +23,15 @@ public final class SimulatedBucket implements Bucket {
     return () -> outages--;
   }
 
+  public Map<String, byte[]> copy() {
+    return Map.copyOf(objects);
+  }
+
+  public void mount(Map<String, byte[]> copy) {
+    objects.clear();
+    objects.putAll(copy);
+  }
+
   /** A view of the objects that hold chunks. */
   public Map<String, byte[]> chunks() {
     return Maps.filterKeys(objects, key -> key.startsWith("shard-"));

@@ -12,6 +12,8 @@ final class SimulatedTenants {
   private final Map<String, Tenants.Word> words = new HashMap<>();
   private final Map<String, String> identities = new HashMap<>();
 
+  private final Map<String, Map<Integer, List<String>>> lastSaved = new HashMap<>();
+
   void forgetIdentities() {
     identities.clear();
   }
@@ -44,6 +46,29 @@ final class SimulatedTenants {
       @Override
       public Optional<String> recorded(String name) {
         return Optional.ofNullable(identities.get(name));
+      }
+
+      @Override
+      public int shardCount() {
+        return cluster.shardCount();
+      }
+
+      @Override
+      public Optional<List<String>> lastSavedIn(int shard) {
+        return Optional.ofNullable(cluster.leaderOf(shard))
+            .map(lastSaved::get)
+            .map(it -> it.get(shard));
+      }
+
+      @Override
+      public boolean hasMuteLeader(int shard) {
+        String leader = cluster.leaderOf(shard);
+        return leader != null && !lastSaved.containsKey(leader);
+      }
+
+      @Override
+      public void tellLastSaved(Map<Integer, List<String>> byShard) {
+        lastSaved.put(cluster.self(), byShard);
       }
 
       @Override

@@ -10,3 +10,7 @@
 The order itself cannot be kept without withholding, perhaps for ever, messages that were sent to her.
 
 **Test.** `RestoreIT`.
+
+**Fixed later.** That the order could not be kept was a wrong guess. In a ward that was never restored she reads everything up to her removal, and the old shard takes her seating whether or not it still stands.
+Only her own device held back. It now shows that seating too (`View.lateAdmissionOf`), so she gets the earlier parts first, and no warning.
+`AddedAfterRestoreTest.someoneWhoWasAddedAndRemovedWhileAwayGetsThePartsInOrder` was seen to fail.

@@ -18,4 +18,4 @@ A rerun of that check still had 6 of 16 renames end as unknown. One that waited 
 
 **Rejected.** Having each device take the title from the old part. A former admin and the relay could then rename the ward.
 
-**Left.** The old title stands until an admin's device is online, and for good if the rename's author has gone by then.
+**Left.** The old title stands until an admin's device is online, and for good if the rename's author [has been dismissed](bug-change-is-lost-with-its-author.md) by then.

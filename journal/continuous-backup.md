@@ -54,3 +54,14 @@ Then the writers go offline, and a device that was off throughout reads everythi
 The second and third ran under a load of about 140.
 
 The three extra messages are not explained. A send of unknown fate may [be handed back later](../docs/restore.md#a-send-that-was-on-its-way), which is the likely cause, but the drill then counted that together with a repeat. It now tells them apart, and the fourth run had neither.
+
+The drill was later run four more times at that size, with 500 messages a second and three witnesses.
+
+| Saved, and read once | Of unknown fate, and never read | Anything else |
+|---|---|---|
+| 41,100 | 80 | 0 |
+| 48,096 | 195 | 0 |
+| 45,900 | 87 | 0 |
+| 44,667 | 96 | 0 |
+
+So none of 179,763 was repeated. An independent check's twelve small restores had no repeat either, and had three sends of unknown fate that later landed, which the old drill would have counted as extra. The first run itself cannot be examined.

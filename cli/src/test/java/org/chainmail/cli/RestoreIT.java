@@ -111,7 +111,7 @@ class RestoreIT {
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       anOldIdChangesThePresentMembers(ward, scans);
-      aFormerMemberIsWarnedOfThePartThatSheLacks(ward);
+      aFormerMemberGetsTheEarlierPartFirst(ward);
       aNumberIsRememberedThoughItsCommandIsKilled(ward, drips);
       aSharedPcFetchesTheLaterPartsBeforeItTakesANumber(ward, drips);
       aStatusFollowsAChangeIntoTheSuccessorThatItFounds(ward, quiet);
@@ -170,10 +170,12 @@ class RestoreIT {
         .doesNotContain("cleo");
   }
 
-  private static void aFormerMemberIsWarnedOfThePartThatSheLacks(Ward ward) {
+  private static void aFormerMemberGetsTheEarlierPartFirst(Ward ward) {
     Typed pipe = ward.as("cleo", "pipe").input(List.of("{\"op\":\"follow\",\"all\":true}"));
-    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("MISSING: this continues"));
-    pipe.succeeds();
+    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("new first"));
+    assertThat(pipe.succeeds().out())
+        .containsSubsequence("old first", "old second", "new first")
+        .doesNotContain("MISSING: this continues");
   }
 
   private static void aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(Ward ward, String old) {

@@ -15,7 +15,8 @@ import java.util.Set;
  * @param appointments in order, the changes of members that made the order's author an admin, and
  *     the release's author the keeper. They show what no relay could vouch for
  * @param receipt covers the order, and so says that those rights still stood
- * @param release the keeper's lifting of a hold that stood at the restore, in any later part
+ * @param release the keeper's lifting of a hold that stood at the restore, in any later part or, at
+ *     level 3, among the lost entries
  * @param notice of the part's restore, if there is no founding to carry one, and it has been
  *     announced
  */
@@ -177,15 +178,20 @@ public record LateErasure(
   private boolean comesAfter(ChainState old, Placed step) {
     ConversationId id = step.entry.header().conversation();
     return isInItsPart()
-        ? id.equals(old.conversation()) && step.index() > old.head().index()
+        ? wasLostBy(old, step)
         : foundings.stream().anyMatch(founding -> founding.header().conversation().equals(id));
+  }
+
+  private static boolean wasLostBy(ChainState old, Placed step) {
+    return step.entry.header().conversation().equals(old.conversation())
+        && step.index() > old.head().index();
   }
 
   private boolean isReleased(Set<UserId> keepers, ChainState old, Trust trust) {
     return release
         .filter(
             it ->
-                comesAfter(old, it)
+                (comesAfter(old, it) || wasLostBy(old, it))
                     && (it.entry.header().conversation().equals(receipt.conversation())
                         ? it.isUnder(receipt, trust)
                         : it.isSigned(trust))

@@ -1,9 +1,11 @@
 package org.chainmail.client.store;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.device.roster.RosterLog;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
@@ -77,6 +79,18 @@ public record View(
   /** Whether the user is a member who came after the founding. */
   public boolean isNewcomer(UserId user) {
     return access().isMember(user) && !access().isFoundingMember(user);
+  }
+
+  /** Where the user was last added after the founding, even if they have since been removed. */
+  public OptionalLong lateAdmissionOf(UserId user) {
+    Access.Member member = access().members().get(user);
+    if (member != null) {
+      return member.admittedAt() == 0 ? OptionalLong.empty() : OptionalLong.of(member.admittedAt());
+    }
+    return roster().steps().reversed().stream()
+        .filter(step -> step.admitted().contains(user))
+        .mapToLong(RosterStep::index)
+        .findFirst();
   }
 
   /** Without a records keeper who is there only as that. */

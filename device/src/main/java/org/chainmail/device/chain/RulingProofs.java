@@ -15,6 +15,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.RosterProof;
@@ -55,14 +56,18 @@ public final class RulingProofs {
   }
 
   /** The indexes of those that the witness should keep. 0 stands for none. */
-  public static Stream<Long> newestIn(ConversationId id, DeviceStore store) {
+  public static Stream<Long> newestIn(ConversationId id, Level level, DeviceStore store) {
     Newest newest = Newest.of(id, store);
-    return Stream.of(newest.hold, newest.order, newest.earlier);
+    return Stream.of(
+        newest.hold,
+        newest.order,
+        newest.earlier,
+        level.isAtLeast(Level.THREE) ? newest.release : 0);
   }
 
   /** Whether the device has seen a hold lifted there. */
   public static boolean hasRelease(ConversationId id, DeviceStore store) {
-    return Newest.of(id, store).release > 0;
+    return Newest.of(id, store).release > 0 || LostHolds.witnessedLifting(id, store).isPresent();
   }
 
   /** The index of the order that erases furthest, or 0. */
@@ -121,7 +126,13 @@ public final class RulingProofs {
     Optional<LateErasure.Placed> release =
         Stream.concat(
                 fetched.values().stream().filter(it -> it.entry().header().kind() == Kind.HOLD),
-                newestFirst.stream().flatMap(part -> releaseIn(part, chain)))
+                newestFirst.stream()
+                    .flatMap(
+                        part ->
+                            Stream.concat(
+                                LostHolds.witnessedLifting(part.id(), store).stream()
+                                    .filter(_ -> !part.id().equals(chain.view().id())),
+                                releaseIn(part, chain))))
             .findFirst();
     List<LateErasure.Placed> appointments =
         Appointments.behind(order, newestFirst.reversed(), store, fetched);

@@ -25,8 +25,10 @@ import org.chainmail.protocol.UserId;
 public final class WantedRoster {
   /** The authority's word, as far as it bears on giving a right again. */
   public interface Staff {
-    /** False too while the device cannot tell. */
-    boolean isGood(Hash device);
+    /** False while the device cannot tell who is revoked. */
+    boolean isKnown();
+
+    boolean isRevoked(Hash device);
 
     /** Whether the user has left the hospital, and this roster had yet to act on that. */
     boolean hasLeftSince(UserId user, Access roster);
@@ -154,13 +156,19 @@ public final class WantedRoster {
 
   /**
    * A relay can lengthen an old chain for ever, with the help of any admin that it once had. So the
-   * author must still be one, or have been unseated further along that chain by one who is backed.
+   * author must still be one, have lost that only by going, or have been unseated further along
+   * that chain by one who is backed.
    */
   private boolean isBacked(Act act, Staff staff) {
     RosterStep step = act.step();
     Act later = seats.lastChoices.get(step.sender());
-    return staff.isGood(step.device())
+    return staff.isKnown()
+        && (!staff.isRevoked(step.device())
+            || viewOf(act).roster().cameInTime(step, viewOf(act).chain()))
         && (isPresentAdmin(step.sender())
+            || (!seats.ceilings.containsKey(step.sender())
+                && new GoneAuthor(history, act)
+                    .wasAdminUntilAfterIt(staff.isRevoked(step.device())))
             || (later != null
                 && later.part() == act.part()
                 && later.step().index() > step.index()

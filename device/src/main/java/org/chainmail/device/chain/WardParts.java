@@ -65,7 +65,7 @@ public record WardParts(KnownDecrees decrees, DeviceStore store) {
   boolean wasJoinedLater(View old, UserId user) {
     return likeliestAfter(old)
         .map(store::view)
-        .filter(next -> next.isNewcomer(user) || wasJoinedLater(next, user))
+        .filter(next -> next.lateAdmissionOf(user).isPresent() || wasJoinedLater(next, user))
         .isPresent();
   }
 

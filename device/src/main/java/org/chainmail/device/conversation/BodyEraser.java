@@ -135,6 +135,7 @@ public record BodyEraser(
     // A hold that a restore lost is placed again in the successor, and lifted there.
     boolean lacksHold =
         kept.holdIndex() > state.view().head().index()
+            && !LostHolds.endsLifted(state.view(), store)
             && next.map(conversations::view)
                 .filter(it -> LostHolds.hasHoldEntry(it, store))
                 .isEmpty();

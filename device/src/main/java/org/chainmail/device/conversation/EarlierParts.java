@@ -2,7 +2,6 @@ package org.chainmail.device.conversation;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -123,13 +122,13 @@ final class EarlierParts {
   }
 
   private boolean isDue() {
-    return state.view().isNewcomer(state.user())
+    return state.view().lateAdmissionOf(state.user()).isPresent()
         && !state.view().standing().isForked()
         && !state.store().note(NOTE + state.id(), Decoder::u64).equals(Optional.of(version()));
   }
 
   private long admittedAt() {
-    return Objects.requireNonNull(state.view().access().members().get(state.user())).admittedAt();
+    return state.view().lateAdmissionOf(state.user()).orElseThrow();
   }
 
   private long version() {

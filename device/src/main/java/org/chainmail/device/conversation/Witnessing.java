@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
@@ -29,6 +30,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.witness.RosterProof;
 
@@ -45,9 +47,15 @@ final class Witnessing {
   private final HeadChecks heads;
   private final ActiveConversations conversations;
   private final DeviceStore store;
+  private final Supplier<Level> level;
   private final Multiset<ConversationId> awaited = HashMultiset.create(0);
 
-  Witnessing(HeadChecks heads, ActiveConversations conversations, DeviceStore store) {
+  Witnessing(
+      HeadChecks heads,
+      ActiveConversations conversations,
+      DeviceStore store,
+      Supplier<Level> level) {
+    this.level = level;
     this.heads = heads;
     this.conversations = conversations;
     this.store = store;
@@ -55,7 +63,7 @@ final class Witnessing {
 
   List<RosterProof> rulingsAfter(ConversationId id, long index) {
     Stream<RosterProof> own =
-        RulingProofs.newestIn(id, store)
+        RulingProofs.newestIn(id, level.get(), store)
             .filter(at -> at > Math.max(0, index))
             .flatMap(at -> proof(id, at).stream());
     Optional<RosterProof> successor =
@@ -123,7 +131,8 @@ final class Witnessing {
       return Optional.of(entry.header().conversation())
           .filter(_ -> !read.removed().isEmpty() || !read.demoted().isEmpty());
     }
-    return Ruling.subjectOf(entry);
+    // Nobody waits for a lifting, whose loss destroys nothing.
+    return Ruling.subjectOf(entry).filter(_ -> !Control.of(entry).equals(new Control.Hold(false)));
   }
 
   private void post(

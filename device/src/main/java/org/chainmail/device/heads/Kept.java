@@ -1,6 +1,7 @@
 package org.chainmail.device.heads;
 
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Kind;
@@ -22,13 +23,19 @@ public record Kept(
     long sizeAtRestore) {
   public static final Kept NOTHING = new Kept(List.of(), List.of(), false, false, 0);
 
-  /** Without those that are {@linkplain #byHand by hand}. */
+  /** Without those that are {@linkplain #byHand by hand}, and the {@link #lifting}. */
   public List<Ruling> of(Kind kind) {
-    return rulings.stream().filter(ruling -> ruling.kind() == kind && !ruling.isByHand()).toList();
+    return rulings.stream()
+        .filter(ruling -> ruling.kind() == kind && !ruling.isByHand() && !ruling.isLifting())
+        .toList();
   }
 
   public List<Ruling> byHand() {
     return rulings.stream().filter(Ruling::isByHand).toList();
+  }
+
+  public Optional<Ruling> lifting() {
+    return rulings.stream().filter(Ruling::isLifting).findAny();
   }
 
   /** The index of the newest legal hold, or -1. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.Appointments;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -37,6 +38,7 @@ record ErasureProofs(ActiveConversations conversations) {
                 .lastOf(Kind.HOLD, chain.firstIndex(), order.index())
                 .map(chain::placed)
                 .or(() -> lastHoldIn(foundings.subList(0, foundings.size() - 1)))
+                .or(() -> LostHolds.witnessedLifting(part, holder.store()))
             : Optional.empty();
     return new LateErasure(
         foundings,
@@ -53,11 +55,16 @@ record ErasureProofs(ActiveConversations conversations) {
         .map(this::stateOf)
         .flatMap(
             part ->
-                part
-                    .lastOf(Kind.HOLD, part.view().origin().oldest(), part.view().head().index())
+                LostHolds.witnessedLifting(part.id(), part.store())
+                    .or(
+                        () ->
+                            part.lastOf(
+                                    Kind.HOLD,
+                                    part.view().origin().oldest(),
+                                    part.view().head().index())
+                                .map(StoredChain::signed))
                     .stream())
-        .findFirst()
-        .map(StoredChain::signed);
+        .findFirst();
   }
 
   /** The part's own furthest order, if it is among the entries from an index on. */

@@ -2,6 +2,7 @@ package org.chainmail.device.restoring;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.SuccessorSeats;
@@ -42,7 +43,7 @@ final class Impasses {
             .filter(
                 own -> own.state.exists() && own.outboxInUse().filter(Outbox::isFrozen).isEmpty())
             .isPresent();
-    if (isFounding || !readiness.hasCaughtUp() || (known.isOpen() && !old.isTurnedAway())) {
+    if (isFounding || !readiness.hasCaughtUp() || (known.isOpen() && !isShutOut(old))) {
       end(old.state.id());
       return false;
     }
@@ -55,6 +56,19 @@ final class Impasses {
           .ifPresent(Outbox::repeat);
     }
     return now - sinceMillis.getOrDefault(old.state.id(), now) >= PATIENCE_MILLIS;
+  }
+
+  /**
+   * Whether the successor leaves the user out, or neither the relay nor the witnesses have shown
+   * them any of the ward. For a part that has been examined.
+   */
+  static boolean isShutOut(ActiveConversation old) {
+    View view = old.state.view();
+    return old.isTurnedAway()
+        || (view.chain().isEmpty()
+            && view.standing().owed() == null
+            && !old.state.readsAll()
+            && !old.mayBeSeatedLater());
   }
 
   void end(ConversationId old) {

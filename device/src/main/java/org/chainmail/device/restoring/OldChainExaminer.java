@@ -15,6 +15,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.chain.FormerRulers;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LateErasures;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
@@ -125,6 +126,7 @@ final class OldChainExaminer {
             .plus(kept.removals(), old.state.view().head().index())
             .withHoldAt(kept.holdIndex());
     losses.save(id, store);
+    kept.lifting().ifPresent(lifting -> LostHolds.onWitnessed(lifting, old.state));
     if (FormerRulers.onWitnessed(id, kept.sizeAtRestore(), store)) {
       old.review();
     }

@@ -280,7 +280,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     if (kept.filter(it -> !it.mayLackLosses() && Impasses.mayReplace(old.state, it)).isPresent()) {
       known.founding().ifPresent(own -> conversations.get(own).outbox().abandonFounding());
       tryToFound(old, !byHand(old, kept.get()).isEmpty(), Control.Predecessor.Terms.REPLACING);
-    } else if (old.isTurnedAway() && !old.outbox().diversion().endThoseThatStay()) {
+    } else if (Impasses.isShutOut(old) && !old.outbox().diversion().endThoseThatStay()) {
       old.outbox().diversion().refuseAll(Refusal.NOT_A_MEMBER);
     } else {
       old.outbox().diversion().dropEmptySends();

@@ -363,6 +363,13 @@ public final class RosterLog {
     return known;
   }
 
+  /** Whether this device, a colleague or the witness saw it before its device was revoked. */
+  public boolean cameInTime(RosterStep step, ChainState chain) {
+    return !cutoffs().isLate(step)
+        && !isPresumed(step)
+        && step.seq() <= claimOn(step.device(), chain).seen();
+  }
+
   private boolean isPresumed(RosterStep step) {
     Dated dated = sightings.dated(step.device());
     return step.seq() > dated.witnessed() && step.seq() <= dated.presumed();

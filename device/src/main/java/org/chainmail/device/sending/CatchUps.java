@@ -48,8 +48,13 @@ final class CatchUps implements WantedRoster.Staff {
   }
 
   @Override
-  public boolean isGood(Hash device) {
-    return revocations.isCurrent(clock.nowMillis()) && !revocations.isRevoked(device);
+  public boolean isKnown() {
+    return revocations.isCurrent(clock.nowMillis());
+  }
+
+  @Override
+  public boolean isRevoked(Hash device) {
+    return revocations.isRevoked(device);
   }
 
   @Override

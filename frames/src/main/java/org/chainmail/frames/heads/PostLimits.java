@@ -32,7 +32,7 @@ public final class PostLimits {
   public static final int PLEDGED_HEADS = 4;
 
   /** In one report. */
-  public static final int RULINGS = 4;
+  public static final int RULINGS = 5;
 
   /** What allowed one order to erase. */
   public static final int GROUNDS_BYTES = 64 * 1024;

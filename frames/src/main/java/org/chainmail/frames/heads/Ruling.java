@@ -17,8 +17,8 @@ import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
- * A saved entry that must outlast a restore, other than a change of members: a legal hold, an order
- * to erase, or the founding of a successor.
+ * A saved entry that must outlast a restore, other than a change of members: a legal hold, its
+ * lifting (at level 3), an order to erase, or the founding of a successor.
  *
  * @param path from the entry to the receipt's root
  * @param grounds of an order to erase, which only the shard that is to obey it checks
@@ -31,7 +31,7 @@ public record Ruling(
       return Optional.empty();
     }
     return switch (Control.of(entry)) {
-      case Control.Hold(boolean held) when held -> Optional.of(entry.header().conversation());
+      case Control.Hold _ -> Optional.of(entry.header().conversation());
       case Control.Erase _ -> Optional.of(entry.header().conversation());
       case Control.EraseEarlier _ -> Optional.of(entry.header().conversation());
       case Control.Found found when entry.isFounding() ->
@@ -93,6 +93,10 @@ public record Ruling(
     return Control.of(entry) instanceof Control.Found found && found.notice().isEmpty();
   }
 
+  public boolean isLifting() {
+    return Control.of(entry).equals(new Control.Hold(false));
+  }
+
   /** Whether both count towards one limit. */
   public boolean isLike(Ruling other) {
     return kind() == other.kind() && isByHand() == other.isByHand();
@@ -108,7 +112,9 @@ public record Ruling(
               Control.of(other.entry) instanceof Control.EraseEarlier rival
                   && rival.part().equals(part)
                   && before >= rival.before();
-          case Control.Hold _ -> previous.index() >= other.previous.index();
+          // A witness cannot tell who may lift a hold, so it keeps both.
+          case Control.Hold hold ->
+              hold.equals(Control.of(other.entry)) && previous.index() >= other.previous.index();
           default -> receipt.conversation().equals(other.receipt.conversation());
         };
   }

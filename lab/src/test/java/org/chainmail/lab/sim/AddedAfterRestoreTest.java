@@ -3,11 +3,14 @@ package org.chainmail.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -290,7 +293,6 @@ class AddedAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the outsider's send")
   void soIsSomeoneWhoNeverWasOne() {
     restoreAndGoOn();
     SimulatedDevice stranger = enrol("stranger");
@@ -303,6 +305,51 @@ class AddedAfterRestoreTest extends DisasterWard {
     assertThat(outcomes)
         .as("the outsider's send")
         .containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
+  void butNotAMemberWhoseWholeWardHasYetToBeHandedBack() {
+    switchOff(sister, doctor, nurse);
+    restore(List.of());
+    SimulatedDevice tablet = enrol("nurse");
+    outcomes.clear();
+    post(tablet, Content.of("hello"));
+    world.runFor(Duration.ofMinutes(2));
+
+    sister.start();
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @ParameterizedTest(name = "after {0} restores")
+  @ValueSource(ints = {1, 2})
+  void someoneWhoWasAddedAndRemovedWhileAwayGetsThePartsInOrder(int restores) {
+    SimulatedDevice agency = enrol("agency");
+    switchOff(agency);
+    IntStream.range(0, restores).forEach(_ -> restoreAndGoOn());
+    add(agency);
+    send(doctor, "stop dose");
+    change(sister, new Control.Members(List.of(agency.user()), List.of()));
+    List<String> hers = wordsOn(doctor);
+    send(doctor, "not for her");
+    List<String> told = new ArrayList<>();
+
+    agency.start();
+    agency.run(
+        it ->
+            it.listen(
+                new DeviceListener() {
+                  @Override
+                  public void onMessage(Message message) {
+                    told.add(words(message));
+                  }
+                }));
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(told).isEqualTo(hers);
+
+    add(agency);
+    assertThat(told).isEqualTo(wordsOn(doctor));
   }
 
   private SimulatedDevice addedWhileAway(boolean returns) {

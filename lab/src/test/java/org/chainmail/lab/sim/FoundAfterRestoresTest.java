@@ -270,6 +270,7 @@ class FoundAfterRestoresTest extends SimulatedWard {
     announce();
     send(sister, "founds the successor");
     world.runFor(Duration.ofSeconds(30));
+    change(sister, new Control.Members(List.of(doctor.user()), List.of())); // Nobody vouches now.
     agency.start();
     settle();
 

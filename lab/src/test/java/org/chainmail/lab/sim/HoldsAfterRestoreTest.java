@@ -13,6 +13,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.heads.Kept;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -143,6 +144,57 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(summaryOn(nurse, newestOn(nurse)).members())
         .containsKey(new UserId("auditor"))
         .doesNotContainKey(keeper.user());
+  }
+
+  @ParameterizedTest(name = "the backup has the hold: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLiftingThatOnlyTheWitnessHasStands(boolean isBackedUp) {
+    long index = held(doctor, "evidence").index();
+
+    loseALifting(isBackedUp, () -> {});
+
+    assertThat(summaryOn(nurse, newestOn(nurse)).charter().held()).isFalse();
+    assertErasable(index);
+  }
+
+  @Test
+  void butNotOverALaterHold() {
+    loseALifting(true, () -> outcomeOf(keeper, new Control.Hold(true)));
+
+    assertThat(outcomeOf(sister, new Control.Erase(3))).isEqualTo(ON_HOLD);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "whether the ward is held")
+  void aLiftingThatTheWitnessesLostTooStandsOnceItIsBack() {
+    loseALifting(
+        true,
+        () -> {
+          switchOff(keeper);
+          wipeWitnesses();
+        });
+
+    keeper.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(nurse, newestOn(nurse)).charter().held())
+        .as("whether the ward is held")
+        .isFalse();
+  }
+
+  private void loseALifting(boolean isHoldBackedUp, Runnable afterwards) {
+    List<Long> unheld = relay.backUp();
+    suspend(sister, doctor, nurse);
+    outcomeOf(keeper, new Control.Hold(true));
+    List<Long> backup = isHoldBackedUp ? relay.backUp() : unheld;
+    outcomeOf(keeper, new Control.Hold(false));
+    afterwards.run();
+    switchOff(keeper);
+    restore(backup);
+    wake(sister, doctor, nurse);
+    post(sister, Content.of("we go on"));
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(newestOn(nurse)).isNotEqualTo(ward);
   }
 
   @Test

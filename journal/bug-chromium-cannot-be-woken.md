@@ -6,6 +6,6 @@
 
 **Cause.** Chromium's source gives those builds endpoints at `jmt17.google.com` (`kPushMessagingStagingGcmEndpoint`), which the default list lacked.
 
-**Fix.** It is on the list. No real push service was tried.
+**Fix.** It is on the list, and so is `fcm.google.com`, which one version of that source has for the same builds. Mozilla's host agrees with its push server's sample settings. Apple's and Microsoft's were compared only with other projects' lists. No real push service was tried.
 
 **Test.** `PushServicesTest.everyChannelOfChromeIsAllowedByDefault`.

@@ -1,6 +1,5 @@
 package org.chainmail.authority;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +26,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Levels;
@@ -44,6 +44,7 @@ final class GroupHost implements Service, Fellows {
   /** With one that says it leads, and does not answer. */
   private static final Duration PATIENCE_WITH_LEADER = Duration.ofSeconds(4);
 
+  private static final Duration PATIENCE_WITH_AN_ORDER = Duration.ofMinutes(15);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
 
   private final HostList hosts;
@@ -135,15 +136,29 @@ final class GroupHost implements Service, Fellows {
   private AuthorityReply askPatiently(AuthorityRequest request, Caller caller)
       throws Disconnect, InterruptedException {
     for (long tries = PATIENCE_WITH_LEADER.dividedBy(RETRY_PAUSE); ; tries--) {
+      long lateAtNanos = System.nanoTime() + patienceFor(request, caller).toNanos();
       try {
         return askLeader(request, caller);
       } catch (Disconnect e) {
-        if (tries == 0 || isAlone() || caller.boundTo != null || caller.relayed != null) {
+        if (tries == 0
+            || System.nanoTime() - lateAtNanos >= 0
+            || isAlone()
+            || caller.boundTo != null
+            || caller.relayed != null) {
           throw e;
         }
         Thread.sleep(RETRY_PAUSE);
       }
     }
+  }
+
+  /** A call is better made from here than kept waiting. An operator's order can be very large. */
+  private static Duration patienceFor(AuthorityRequest request, Caller caller) {
+    Certificate peer = caller.peer;
+    if (peer != null && peer.role() == Role.OPERATOR) {
+      return PATIENCE_WITH_AN_ORDER;
+    }
+    return request.hasWake() ? PATIENCE_WITH_LEADER : Peers.USUAL_PATIENCE;
   }
 
   private AuthorityReply askLeader(AuthorityRequest request, Caller caller)
@@ -155,7 +170,7 @@ final class GroupHost implements Service, Fellows {
     String leader = group.leader().orElseThrow(this::notLeading);
     return request.hasFollow()
         ? relay(request, caller, new MirrorRelay.Session(group.peers, leader))
-        : forward(leader, forwarded(request, caller.peer));
+        : forward(leader, forwarded(request, caller.peer), patienceFor(request, caller));
   }
 
   /** After its first answer, the connection ends with that leader's term. */
@@ -163,7 +178,10 @@ final class GroupHost implements Service, Fellows {
       throws Disconnect, InterruptedException {
     try {
       AuthorityReply answer =
-          forward(session.leader(), forwarded(request, caller.peer).setMirror(session.number()));
+          forward(
+              session.leader(),
+              forwarded(request, caller.peer).setMirror(session.number()),
+              Peers.USUAL_PATIENCE);
       caller.relayed = session;
       return Replies.of(
           request,
@@ -175,14 +193,13 @@ final class GroupHost implements Service, Fellows {
     }
   }
 
-  private AuthorityReply forward(String leader, Forwarded.Builder request)
+  private AuthorityReply forward(String leader, Forwarded.Builder request, Duration patience)
       throws Disconnect, InterruptedException {
     try {
       HostRequest.Builder call = HostRequest.newBuilder().setForwarded(request);
-      return AuthorityReply.parseFrom(group.peers.call(leader, call).get().getAnswer());
+      return AuthorityReply.parseFrom(group.peers.call(leader, call, patience).get().getAnswer());
     } catch (ExecutionException | InvalidProtocolBufferException e) {
-      throw Peers.unavailable(
-          group.trouble().orElse(leader + ": " + Throwables.getRootCause(e).getMessage()));
+      throw Peers.unavailable(group.trouble().orElse(leader + ": " + Peers.describe(e)));
     }
   }
 

@@ -1,12 +1,16 @@
 package org.chainmail.authority.group;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.authority.hosts.HostMessage;
 import org.chainmail.authority.hosts.HostReply;
@@ -18,6 +22,9 @@ import org.chainmail.frames.channel.Disconnect;
 public final class Peers {
   /** More would hold up the log, which shares the link. */
   private static final long MOST_UNSENT_BYTES = 8 << 20;
+
+  /** Well over the 20 s for which a follower's question is held. */
+  public static final Duration USUAL_PATIENCE = Duration.ofMinutes(1);
 
   /** May block. */
   interface Handler {
@@ -46,13 +53,25 @@ public final class Peers {
     return new Disconnect(Disconnect.Reason.UNAVAILABLE, why);
   }
 
+  public static String describe(Exception failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return cause instanceof TimeoutException
+        ? "no answer came in time"
+        : String.valueOf(cause.getMessage());
+  }
+
   /** The other hosts that are heard. */
   public Set<String> linked() {
     return Set.copyOf(linked);
   }
 
-  /** Fails if the host cannot answer, or its link goes down. */
   public CompletableFuture<HostReply> call(String host, HostRequest.Builder request) {
+    return call(host, request, USUAL_PATIENCE);
+  }
+
+  /** Fails if the host cannot answer, or does not in time, or its link goes down. */
+  public CompletableFuture<HostReply> call(
+      String host, HostRequest.Builder request, Duration patience) {
     long number = lastCall.incrementAndGet();
     CompletableFuture<HostReply> reply = new CompletableFuture<>();
     calls.put(number, new Call(host, reply));
@@ -62,7 +81,7 @@ public final class Peers {
     } else {
       reply.completeExceptionally(unavailable("the link to " + host + " is down or full"));
     }
-    return reply;
+    return reply.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** It may be lost. */

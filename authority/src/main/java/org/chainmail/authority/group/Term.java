@@ -1,6 +1,5 @@
 package org.chainmail.authority.group;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -96,7 +95,7 @@ final class Term implements Scribe {
       requireOpen();
       return result.get();
     } catch (ExecutionException e) {
-      throw Peers.unavailable(String.valueOf(Throwables.getRootCause(e).getMessage()));
+      throw Peers.unavailable(Peers.describe(e));
     } finally {
       atTheEnd.remove(giveUp);
     }

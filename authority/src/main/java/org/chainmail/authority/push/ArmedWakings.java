@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ArmedWakings {
   private static final Logger LOG = LoggerFactory.getLogger(ArmedWakings.class);
-  private static final int ARMED_PER_USER = 100;
   private static final Duration DELAY = Duration.ofSeconds(15);
 
   interface Firing {
@@ -89,7 +88,7 @@ final class ArmedWakings {
         waiting.keySet().stream()
             .filter(it -> it.sender.equals(sender) && !it.equals(send))
             .count();
-    if (settled.getIfPresent(send) == null && others < ARMED_PER_USER) {
+    if (settled.getIfPresent(send) == null && others < Summoner.OPEN_PER_CALLER) {
       notes.put(keyOf(send), Protos.bytes(armed.encode()));
       schedule(armed);
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.chainmail.authority.notes.Notes;
 import org.chainmail.frames.Protos;
@@ -33,7 +34,8 @@ import org.chainmail.wire.directory.Decrees;
  */
 final class BackupCalls {
 
-  private static final int OPEN_PER_USER = 100;
+  /** One for each summons, which without it would call nobody, and one for its send. */
+  private static final int OPEN_PER_USER = 2 * Summoner.OPEN_PER_CALLER;
 
   /** Two statements of one age differ by a little, which is not worth a write. */
   private static final long JITTER_MILLIS = 5000;
@@ -98,6 +100,7 @@ final class BackupCalls {
   private final Decrees decrees;
   private final InstantSource clock;
   private final BiConsumer<UserId, List<UserId>> wake;
+  private final BiPredicate<UserId, Hash> callsOnlyItsRole;
   private final Map<Call, Open> calls = new LinkedHashMap<>();
 
   /** An answer can overtake its call, and a call can be repeated after its answer. */
@@ -106,12 +109,17 @@ final class BackupCalls {
 
   /** {@code wake} is given the caller, who is spared, and whom to wake. */
   BackupCalls(
-      Notes notes, Decrees decrees, InstantSource clock, BiConsumer<UserId, List<UserId>> wake)
+      Notes notes,
+      Decrees decrees,
+      InstantSource clock,
+      BiConsumer<UserId, List<UserId>> wake,
+      BiPredicate<UserId, Hash> callsOnlyItsRole)
       throws IOException {
     this.notes = notes;
     this.decrees = decrees;
     this.clock = clock;
     this.wake = wake;
+    this.callsOnlyItsRole = callsOnlyItsRole;
     SoundNotes.Reader<Open> reader =
         note -> Decoder.whole(note.toByteArray(), "open call", Open::read);
     for (Open open : new SoundNotes<>("calls", notes, reader).all()) {
@@ -252,8 +260,11 @@ final class BackupCalls {
   }
 
   private Woken calledFor(Open open, Duty duty) {
-    boolean isOverdue = clock.millis() >= open.dueMillis;
-    return new Woken(duty.firstCalled(), isOverdue ? duty.nextCalled() : List.of());
+    boolean goesOn =
+        clock.millis() >= open.dueMillis
+            || (duty.firstCalled().equals(List.of(open.caller))
+                && callsOnlyItsRole.test(open.caller, open.call.message));
+    return new Woken(duty.firstCalled(), goesOn ? duty.nextCalled() : List.of());
   }
 
   private void keep(Open open) throws IOException {

@@ -23,6 +23,7 @@ public record PushServices(List<String> origins, Optional<String> contact) {
           List.of(
               "https://fcm.googleapis.com",
               "https://jmt17.google.com", // Chromium, and Chrome outside its stable channel.
+              "https://fcm.google.com", // The same, in some releases.
               "https://updates.push.services.mozilla.com",
               "https://*.push.apple.com",
               "https://*.notify.windows.com"),

@@ -25,12 +25,13 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Ring;
 import org.chainmail.wire.authority.Rung;
+import org.chainmail.wire.waking.Phones;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends pushes that are not urgent, with a rest after each for its phone. One that keeps failing is
- * dropped. Thread-safe.
+ * left to its asker. Thread-safe.
  */
 public final class Ringer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ringer.class);
@@ -42,6 +43,7 @@ public final class Ringer implements AutoCloseable {
   private static final int CONNECTIONS = 8;
 
   private static final int ATTEMPTS = 6;
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(3);
 
   private final PushSetup setup;
   private final PushKind kind;
@@ -53,6 +55,11 @@ public final class Ringer implements AutoCloseable {
   private final Map<Lane, Turns<Attempt>> turnsByLane = new ConcurrentHashMap<>();
   private final Map<Hash, Long> restedAtNanos = new HashMap<>();
   private final Set<Hash> underWay = new HashSet<>();
+  private final Map<Hash, Long> goneAtNanos = new HashMap<>();
+
+  /** Those that get a push as their rest ends. */
+  private final Set<Hash> held = new HashSet<>();
+
   private final Multiset<Result> results = ConcurrentHashMultiset.create();
 
   /** Only the leading host's notes last. */
@@ -90,11 +97,51 @@ public final class Ringer implements AutoCloseable {
 
   public Rung ring(Ring asked) {
     Rung.Builder rung = Rung.newBuilder();
-    for (long tag : asked.getPhonesList()) {
-      Duration wait = setup.directory().phones().tagged(tag).map(this::ring).orElse(Duration.ZERO);
+    Phones phones = setup.directory().phones();
+    asked.getOpenedList().forEach(tag -> phones.tagged(tag).ifPresent(this::release));
+    for (int i = 0; i < asked.getPhonesCount(); i++) {
+      Hash device = phones.tagged(asked.getPhones(i)).orElse(null);
+      Duration wait = Duration.ZERO;
+      if (device != null) {
+        wait =
+            i < asked.getAgeMsCount()
+                ? ringFor(device, Duration.ofMillis(asked.getAgeMs(i)))
+                : ring(device); // A node of 0.5.0.
+      }
       rung.addWaitMs((int) Math.ceilDiv(wait.toNanos(), 1_000_000));
     }
     return rung.build();
+  }
+
+  /** Gives zero once a push has gone since the news, and until then when to ask again. */
+  private synchronized Duration ringFor(Hash device, Duration ageOfNews) {
+    Long gone = goneAtNanos.get(device);
+    if (!underWay.contains(device)
+        && !held.contains(device)
+        && gone != null
+        && System.nanoTime() - gone <= ageOfNews.toNanos()) {
+      return Duration.ZERO;
+    }
+    Duration left = ring(device);
+    if (left.isZero()) {
+      held.remove(device);
+      return underWay.contains(device) ? ASK_AGAIN : Duration.ZERO;
+    }
+    if (held.add(device)) {
+      CompletableFuture.delayedExecutor(left.toNanos(), TimeUnit.NANOSECONDS, threads)
+          .execute(() -> onRested(device));
+    }
+    return left.plus(ASK_AGAIN);
+  }
+
+  private synchronized void onRested(Hash device) {
+    if (held.contains(device) && ring(device).isZero()) {
+      held.remove(device);
+    }
+  }
+
+  private synchronized void release(Hash device) {
+    held.remove(device);
   }
 
   /** Gives zero if the device is seen to, and otherwise how long it still rests. */
@@ -152,6 +199,7 @@ public final class Ringer implements AutoCloseable {
         ended.add(attempt.subscription);
         subscriptions.markEnded(attempt.device, attempt.subscription);
       }
+      onEnded(attempt.device, !mayPass);
       finish(attempt.device, rest);
       results.add(mayPass ? Result.GIVEN_UP : answer.result());
     } catch (InterruptedException e) {
@@ -160,6 +208,10 @@ public final class Ringer implements AutoCloseable {
       LOG.warn("Could not record that the subscription of {} has ended", attempt.device, e);
       finish(attempt.device, rest);
     }
+  }
+
+  private synchronized void onEnded(Hash device, boolean hasGone) {
+    goneAtNanos.compute(device, (_, _) -> hasGone ? System.nanoTime() : null);
   }
 
   private synchronized void finish(Hash device, Duration thenRest) {

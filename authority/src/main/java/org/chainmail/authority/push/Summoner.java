@@ -39,7 +39,7 @@ public final class Summoner {
   private static final Duration PAGE_AGAIN = Duration.ofSeconds(10);
   private static final int QUICK_REPEATS = 10;
   private static final int THEN_SLOWER_BY = 5;
-  private static final int OPEN_PER_CALLER = 1000;
+  static final int OPEN_PER_CALLER = 1000;
   private static final int EARLY_ANSWERS = 100_000;
 
   /** How people are reached. No call waits. */
@@ -153,7 +153,8 @@ public final class Summoner {
             decrees,
             clock,
             (caller, called) ->
-                means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()));
+                means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()),
+            this::callsOnlyItsRole);
     summonses = notebook.notes("summonses");
     facts = notebook.notes("summoned");
     for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
@@ -478,6 +479,12 @@ public final class Summoner {
   /** Empty unless it is a call on a role that nobody has answered. */
   private Optional<List<UserId>> onCall(Open open) {
     return open.role().flatMap(role -> onRoles.calledFor(role, open.message));
+  }
+
+  private boolean callsOnlyItsRole(UserId caller, Hash message) {
+    return of(caller, message)
+        .filter(it -> it.summons.getBoundList().containsAll(it.summons.getUsersList()))
+        .isPresent();
   }
 
   private boolean mayCall(Open open, UserId user) {

@@ -29,7 +29,11 @@ class PushServicesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"https://fcm.googleapis.com/fcm/send/a", "https://jmt17.google.com/fcm/send/a"})
+      strings = {
+        "https://fcm.googleapis.com/fcm/send/a",
+        "https://jmt17.google.com/fcm/send/a",
+        "https://fcm.google.com/preprod/wp/a"
+      })
   void everyChannelOfChromeIsAllowedByDefault(String endpoint) {
     assertThat(PushServices.DEFAULT.matching(endpoint)).isPresent();
   }

@@ -52,6 +52,34 @@ class RingerTest {
   }
 
   @Test
+  void aNodeIsToldToAskAgainUntilThePushHasGoneAndThatBringsNoSecond() throws Exception {
+    restFor(Duration.ofHours(1));
+    long ben = phones.add("ben");
+    assertThat(waitFor(ben, Duration.ZERO)).isPositive();
+    Push push = service.next();
+    assertThat(waitFor(ben, Duration.ofMinutes(10))).isPositive();
+
+    push.answer(201, "");
+    await().until(() -> count("taken") == 1);
+
+    assertThat(waitFor(ben, Duration.ofMinutes(10))).isZero();
+    assertThat(waitFor(ben, Duration.ZERO)).as("for later news").isGreaterThan(60_000);
+  }
+
+  @Test
+  void aPushThatMustWaitGoesThoughItsNodeNeverAsksAgain() throws Exception {
+    restFor(Duration.ofSeconds(2));
+    long ben = phones.add("ben");
+    waitFor(ben, Duration.ZERO);
+    service.next().answer(201, "");
+    await().until(() -> count("taken") == 1);
+
+    waitFor(ben, Duration.ZERO);
+
+    assertThat(service.next().path()).isEqualTo("/ben");
+  }
+
+  @Test
   void aBusyServiceIsAskedAgainAndAnEndedSubscriptionIsNot() throws Exception {
     restFor(Duration.ZERO);
     long ben = phones.add("ben");
@@ -100,6 +128,12 @@ class RingerTest {
 
   private List<Integer> ring(Long... tags) {
     return ringer.ring(Ring.newBuilder().addAllPhones(List.of(tags)).build()).getWaitMsList();
+  }
+
+  private int waitFor(long tag, Duration ageOfNews) {
+    return ringer
+        .ring(Ring.newBuilder().addPhones(tag).addAgeMs((int) ageOfNews.toMillis()).build())
+        .getWaitMs(0);
   }
 
   private double count(String result) {

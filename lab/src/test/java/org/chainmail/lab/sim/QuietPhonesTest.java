@@ -111,9 +111,36 @@ class QuietPhonesTest extends DisasterWard {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOrdinaryPushOutlastsTheNodeThatHadYetToAskForIt(int node) {
+    suspend(nurse);
+    SimulatedNode failing = relay.nodes().get(node);
+    var _ = site.authority().machine().cutWayTo(failing.machine());
+    post(sister, Content.of("routine"));
+
+    failing.machine().kill();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(paging.rung).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theLossOfANodeWakesNobodyForWhatSheHasSeen(int node) {
+    post(sister, Content.of("seen"));
+    suspend(nurse);
+    world.runFor(Duration.ofSeconds(1));
+
+    relay.nodes().get(node).machine().kill();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(paging.rung).isEmpty();
+  }
+
   @Test
   @KnownIssue(failsAt = "the push that waited")
-  void anOrdinaryPushThatWaitsOutlastsItsNode() {
+  void anOrdinaryPushOfWhichTheAuthorityNeverHeardOutlastsEveryNode() {
     suspend(nurse);
     List<Runnable> undoings = cutTheRelayFromTheAuthority();
     post(sister, Content.of("routine"));

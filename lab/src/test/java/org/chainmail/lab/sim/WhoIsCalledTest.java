@@ -294,6 +294,31 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
+  void soDoesACallerWhoIsGivenTheRoleWhileSheIsOffline() {
+    ConversationId own = await(locum, (it, result) -> it.roles().writeTo(ROLE, result));
+    post(locum, own, Content.of("I need help").asUrgent(), PATIENT);
+    suspend(locum, doctor, nurse);
+    paging.woken.clear();
+
+    handOver(locum, nurse);
+
+    assertThat(paging.woken).containsOnly(nurse.user());
+    assertThat(paging.calling(nurse.user())).hasSize(1);
+  }
+
+  @Test
+  void everyCallOfALongBacklogKeepsCallingTheRole() {
+    suspend(doctor, nurse, locum);
+    for (int i = 0; i < 101; i++) {
+      Content result = Content.of("K " + i).asUrgent();
+      sister.run(it -> it.conversation(thread).send(result.toPayload(), PATIENT, SendWatcher.NONE));
+    }
+    settle();
+
+    assertThat(paging.calling(doctor.user())).hasSize(101);
+  }
+
+  @Test
   void aCallOutlastsTheLossOfTheAuthoritysNotesThoughItsSenderIsOffline() {
     call(ward, Content.of("Bed 4").asUrgent());
     suspend(sister);

@@ -1,6 +1,7 @@
 package org.chainmail.relay.shard;
 
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.store.Landed;
 import org.chainmail.wire.relay.Append;
@@ -11,6 +12,14 @@ public interface Happenings {
 
   /** On the leader, once their pushes have left. */
   default void onLanded(List<Landed> landed) {}
+
+  /** What landed lately under another leader, which may have failed before it woke anyone. */
+  interface Legacy {
+    /** Gives each run and when it landed. Reads the disk. */
+    void read(ObjLongConsumer<Landed> taker);
+  }
+
+  default void onTookOver(Legacy legacy) {}
 
   /** Its sender says that this run, which may yet land, is to wake nobody. */
   default void onQuiet(Append run) {}

@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Follow;
@@ -21,6 +23,7 @@ import org.chainmail.relay.peer.Reply;
 import org.chainmail.relay.shard.Replays.Change;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
+import org.chainmail.relay.store.StoredEntries;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Wrap;
@@ -38,6 +41,9 @@ final class Publisher {
 
   /** How long a push may be on its way to a sound gateway, and through it. */
   private static final long PASSAGE_NANOS = 50_000_000;
+
+  /** Longer than it takes to replace a leader that has failed. */
+  private static final long LEGACY_NANOS = 20_000_000_000L;
 
   private final int shard;
   private final ShardServices services;
@@ -87,16 +93,18 @@ final class Publisher {
   synchronized void publish(long position, Transaction.Outcome outcome) {
     List<Landed> landed = outcome.landed();
     long before = this.position;
+    long now = services.scheduler().nanoTime();
     this.position = position;
     for (Transaction.Copied each : outcome.copied()) {
-      recent.add(new Change(position, each.conversation(), each.index(), List.of()));
+      recent.add(new Change(position, each.conversation(), each.index(), List.of(), now));
     }
     if (!outcome.copied().isEmpty()) {
       dismissFollowers(); // A leader forgets its verdicts as it is deposed. Its successor replays.
     }
     for (Landed each : landed) {
       ChainState state = each.state();
-      recent.add(new Change(position, state.conversation(), state.head().index(), each.removed()));
+      recent.add(
+          new Change(position, state.conversation(), state.head().index(), each.removed(), now));
     }
     while (recent.size() > REMEMBERED_CHANGES) {
       forgottenThrough = recent.remove().position();
@@ -111,6 +119,24 @@ final class Publisher {
       whereabouts.waking.onLanded(landed);
     }
     trails.forget(outcome.unsettled());
+  }
+
+  /** The last entry of each run that was applied from shortly before a time. Reads the disk. */
+  void readLegacy(ChainStore store, long tookOverNanos, ObjLongConsumer<Landed> taker) {
+    for (Change each : changesBetween(tookOverNanos - LEGACY_NANOS, tookOverNanos)) {
+      ChainState state = store.chain(each.conversation()).state();
+      StoredEntries entries = store.entries(each.conversation());
+      Head previous = new Head(each.index() - 1, entries.hashBefore(each.index()));
+      List<ByteString> last = List.of(entries.served(state, each.index()));
+      taker.accept(new Landed(previous, last, state, List.of(), List.of()), each.atNanos());
+    }
+  }
+
+  private synchronized List<Change> changesBetween(long fromNanos, long toNanos) {
+    return recent.reversed().stream()
+        .dropWhile(it -> it.atNanos() - toNanos > 0)
+        .takeWhile(it -> it.atNanos() - fromNanos > 0)
+        .toList();
   }
 
   private void push(List<Landed> landed, long afterPosition) {

@@ -30,7 +30,8 @@ final class Replays {
   private static final long WORTH_A_LINE_NANOS = 200_000_000;
 
   /** Pushing the last entry is enough: a device that lacks earlier ones reads them. */
-  record Change(long position, ConversationId conversation, long index, List<UserId> removed) {}
+  record Change(
+      long position, ConversationId conversation, long index, List<UserId> removed, long atNanos) {}
 
   /**
    * What one gateway missed, up to the position from which it is pushed to again.

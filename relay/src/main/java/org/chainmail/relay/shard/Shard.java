@@ -356,6 +356,8 @@ final class Shard implements ShardMachine {
   @Override
   public synchronized void onLeaderStart(long term) {
     onLeaderStop();
+    long now = scheduler.nanoTime();
+    whereabouts.waking.onTookOver(taker -> withStore(it -> feed.readLegacy(it, now, taker)));
 
     Sequencer sequencer =
         new Sequencer(

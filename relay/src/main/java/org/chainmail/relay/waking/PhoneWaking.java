@@ -4,19 +4,23 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Ints;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.shard.Happenings;
 import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.relay.store.Landed;
+import org.chainmail.relay.waking.Sleepers.Due;
 import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -38,6 +42,9 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(5);
   private static final int PHONES_PER_ROUND = 100_000;
 
+  /** A failed node's link goes down within this of its shards being taken over, before or after. */
+  private static final Duration ONE_FAILURE = Duration.ofSeconds(30);
+
   /** Each may have muted 1,000 conversations, and together they must fit in a frame. */
   private static final int USERS_PER_REQUEST = 200;
 
@@ -53,6 +60,10 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
   private final ListMultimap<ConversationId, Landed> news =
       MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
 
+  private record Takeover(long atNanos, Legacy legacy) {}
+
+  private final List<Takeover> takeovers = new ArrayList<>();
+  private OptionalLong linkDownNanos = OptionalLong.empty();
   private boolean isLed;
   private boolean isHandingBack;
 
@@ -95,7 +106,18 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
 
   @Override
   public void onLinkDown(String gateway) {
-    happened.add(() -> sleepers.onLinkDown(gateway, scheduler.nanoTime()));
+    happened.add(
+        () -> {
+          linkDownNanos = OptionalLong.of(scheduler.nanoTime());
+          sleepers.onLinkDown(gateway, scheduler.nanoTime());
+        });
+  }
+
+  @Override
+  public void onTookOver(Legacy legacy) {
+    if (!directory.phones().isEmpty() && isActive()) {
+      happened.add(() -> takeovers.add(new Takeover(scheduler.nanoTime(), legacy)));
+    }
   }
 
   /** Below level 2, no device says that it is watching. */
@@ -112,23 +134,42 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
     long wallMillis = scheduler.wallMillis();
     Multimaps.asMap(news).values().forEach(runs -> sleepers.onLanded(runs, now, wallMillis));
     news.clear();
-    // Every node takes a phone to the same host, which so can keep it to one push a minute.
-    sleepers.takeDue(now, PHONES_PER_ROUND).stream()
-        .collect(Collectors.groupingBy(phone -> Math.floorMod(phone, hosts.count())))
-        .forEach(this::ring);
+    takeovers.removeIf(it -> now - it.atNanos > ONE_FAILURE.toNanos());
+    if (linkDownNanos.stream().anyMatch(at -> now - at < ONE_FAILURE.toNanos())) {
+      for (Takeover each : takeovers) {
+        each.legacy.read((run, atNanos) -> sleepers.onLanded(List.of(run), atNanos, wallMillis));
+      }
+      takeovers.clear();
+    }
+    List<Due> due = sleepers.takeDue(now, PHONES_PER_ROUND);
+    List<Long> opened = sleepers.takeOpened();
+    for (int host = 0; host < hosts.count(); host++) {
+      ringShareOf(host, due, opened);
+    }
   }
 
-  private void ring(int host, List<Long> phones) {
+  /** Every node takes a phone to the same host, which so can keep it to one push a minute. */
+  private void ringShareOf(int host, List<Due> due, List<Long> opened) {
+    Predicate<Long> isItsOwn = phone -> Math.floorMod(phone, hosts.count()) == host;
+    List<Due> phones = due.stream().filter(it -> isItsOwn.test(it.phone)).toList();
+    Ring.Builder ring = Ring.newBuilder().addAllOpened(opened.stream().filter(isItsOwn).toList());
+    for (Due each : phones) {
+      Duration age = Duration.ofNanos(scheduler.nanoTime() - each.newsNanos);
+      ring.addPhones(each.phone).addAgeMs(Ints.saturatedCast(age.toMillis()));
+    }
+    if (phones.isEmpty() && ring.getOpenedCount() == 0) {
+      return;
+    }
     ask(
         host,
-        AuthorityRequest.newBuilder().setRing(Ring.newBuilder().addAllPhones(phones)),
+        AuthorityRequest.newBuilder().setRing(ring),
         reply -> {
           List<Integer> waits = reply.getRung().getWaitMsList();
           long now = scheduler.nanoTime();
           for (int i = 0; i < phones.size(); i++) {
             Duration wait = i < waits.size() ? Duration.ofMillis(waits.get(i)) : AFTER_A_FAILURE;
             if (!wait.isZero()) {
-              sleepers.putBack(phones.get(i), now + wait.toNanos());
+              sleepers.putBack(phones.get(i), now + wait.toNanos(), i < waits.size());
             }
           }
         });

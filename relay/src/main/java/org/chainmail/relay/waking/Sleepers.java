@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -37,7 +38,24 @@ final class Sleepers {
 
   private static final Duration TIME_TO_RECONNECT = Duration.ofSeconds(30);
 
-  private record Due(long atNanos, long phone) {}
+  /** A host judges the age of news when a request reaches it, which may be this much later. */
+  private static final Duration LONGEST_PASSAGE = Duration.ofSeconds(10);
+
+  /** A phone's turn to be asked for. */
+  static final class Due {
+    final long phone;
+    private final long atNanos;
+    long newsNanos;
+
+    /** Whether a host may be keeping a push for it. */
+    private boolean wasAsked;
+
+    private Due(long phone, long atNanos, long newsNanos) {
+      this.phone = phone;
+      this.atNanos = atNanos;
+      this.newsNanos = newsNanos;
+    }
+  }
 
   private final DirectoryState directory;
   private final Map<String, Map<Long, Long>> watchesByGateway = new HashMap<>();
@@ -45,6 +63,9 @@ final class Sleepers {
 
   /** When a phone last got no push only because it was watching. Its connection may be dead. */
   private final Map<Long, Long> sparedAtNanos = new HashMap<>();
+
+  private final Map<Long, Long> watchedUntilNanos = new HashMap<>();
+  private final Set<Long> opened = new LinkedHashSet<>();
 
   /** For each phone that is owed a push, its turn. Any other in {@link #turns} is void. */
   private final Map<Long, Due> owed = new HashMap<>();
@@ -68,10 +89,15 @@ final class Sleepers {
     if (watch.getOn()) {
       bySession.put(watch.getSession(), watch.getPhone());
       watching.add(watch.getPhone());
-      owed.remove(watch.getPhone());
+      Due due = owed.remove(watch.getPhone());
+      if (due != null && due.wasAsked) {
+        opened.add(due.phone);
+      }
       sparedAtNanos.remove(watch.getPhone());
     } else if (before != null) {
-      oweIfMissed(before, nowNanos - Duration.ofMillis(watch.getSilentMs()).toNanos(), nowNanos);
+      long heardAtNanos = nowNanos - Duration.ofMillis(watch.getSilentMs()).toNanos();
+      watchedUntilNanos.put(before, heardAtNanos);
+      oweIfMissed(before, heardAtNanos, nowNanos);
     }
   }
 
@@ -88,7 +114,7 @@ final class Sleepers {
   private void oweIfMissed(long phone, long heardAtNanos, long dueNanos) {
     Long spared = watching.contains(phone) ? null : sparedAtNanos.remove(phone);
     if (spared != null && spared - heardAtNanos > 0) {
-      owe(phone, dueNanos);
+      owe(phone, dueNanos, spared);
     }
   }
 
@@ -100,7 +126,7 @@ final class Sleepers {
   }
 
   /** For runs of one conversation. The members are gone through once, however many there are. */
-  void onLanded(List<Landed> runs, long nowNanos, long wallMillis) {
+  void onLanded(List<Landed> runs, long newsNanos, long wallMillis) {
     ChainState state = runs.getLast().state();
     Access access = state.access();
     Phones phones = directory.phones();
@@ -108,7 +134,7 @@ final class Sleepers {
     for (UserId member : access.members().keySet()) {
       for (Hash device : phones.of(member)) {
         Long phone = Phones.tagOf(device);
-        if (owed.containsKey(phone)) {
+        if (watchedUntilNanos.getOrDefault(phone, newsNanos) - newsNanos > 0) {
           continue;
         }
         authors = authors == null ? authorsOf(runs) : authors;
@@ -118,9 +144,9 @@ final class Sleepers {
                 .attentions()
                 .spares(member, state.conversation(), access.charter(), wallMillis)) {
           if (watching.contains(phone)) {
-            sparedAtNanos.put(phone, nowNanos);
+            sparedAtNanos.merge(phone, newsNanos, Sleepers::later);
           } else {
-            owe(phone, nowNanos);
+            owe(phone, newsNanos, newsNanos);
           }
         }
       }
@@ -145,27 +171,49 @@ final class Sleepers {
     return authors;
   }
 
-  private void owe(long phone, long atNanos) {
-    Due due = new Due(atNanos, phone);
-    owed.put(phone, due);
-    turns.add(due);
+  private void owe(long phone, long atNanos, long newsNanos) {
+    Due due = owed.get(phone);
+    if (due == null) {
+      due = new Due(phone, atNanos, newsNanos);
+      owed.put(phone, due);
+      turns.add(due);
+    }
+    due.newsNanos = later(due.newsNanos, newsNanos);
+  }
+
+  private static long later(long oneNanos, long otherNanos) {
+    return oneNanos - otherNanos > 0 ? oneNanos : otherNanos;
+  }
+
+  /** Those for which a host may still keep a push. */
+  List<Long> takeOpened() {
+    List<Long> all = List.copyOf(opened);
+    opened.clear();
+    return all;
   }
 
   /** They are owed nothing more, unless they are {@linkplain #putBack put back}. */
-  List<Long> takeDue(long nowNanos, int most) {
-    List<Long> phones = new ArrayList<>();
+  List<Due> takeDue(long nowNanos, int most) {
+    List<Due> phones = new ArrayList<>();
     while (phones.size() < most && !turns.isEmpty() && turns.element().atNanos - nowNanos <= 0) {
       Due due = turns.remove();
       if (owed.remove(due.phone, due)) {
-        phones.add(due.phone);
+        phones.add(due);
       }
     }
     return phones;
   }
 
-  void putBack(long phone, long atNanos) {
-    if (!watching.contains(phone)) {
-      owe(phone, atNanos);
+  /** {@code isKept} says that a host has a push in hand for it. */
+  void putBack(Due taken, long atNanos, boolean isKept) {
+    if (watching.contains(taken.phone)) {
+      opened.add(taken.phone);
+      return;
     }
+    owe(
+        taken.phone,
+        atNanos,
+        taken.newsNanos - (isKept && !taken.wasAsked ? LONGEST_PASSAGE.toNanos() : 0));
+    Objects.requireNonNull(owed.get(taken.phone)).wasAsked = taken.wasAsked || isKept;
   }
 }

@@ -595,9 +595,9 @@ public final class ActiveConversation
         });
   }
 
-  /** Within five seconds. The status then shows a fork or a withheld entry that a witness knows. */
+  /** The status then shows a fork or a withheld entry that a witness knows. */
   public void askWitness(Runnable then) {
-    device.findings().heads().check(state.id(), Callback.of(_ -> then.run(), _ -> then.run()));
+    device.findings().heads().checkWithAny(state.id(), then);
   }
 
   /** As of the last time that it took something in. */

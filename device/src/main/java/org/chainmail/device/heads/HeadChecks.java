@@ -51,6 +51,9 @@ public final class HeadChecks {
   /** A witness that never stops must not hold up a successor for ever. */
   private static final int MOST_REMOVAL_PAGES = 100;
 
+  private static final Duration TIME_TO_REACH_ANOTHER = Duration.ofSeconds(15);
+  private static final long ASK_AGAIN_MILLIS = 1000;
+
   private final Steps steps;
   private final Chains chains;
   private final KnownWitnesses witnesses;
@@ -96,13 +99,32 @@ public final class HeadChecks {
 
   /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
   public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
-    Consumer<Dossier> onEnd =
-        dossier -> {
-          noteIfMissed(dossier.getConversation().isEmpty());
-          result.accept(confirmation(conversation));
-        };
+    exchange(conversation, _ -> result.accept(confirmation(conversation)));
+  }
+
+  /** Gives whether it went unanswered. */
+  private void exchange(ConversationId conversation, Consumer<Boolean> then) {
+    Consumer<Dossier> onEnd = dossier -> { noteIfMissed(dossier.getConversation().isEmpty()); then.accept(dossier.getConversation().isEmpty()); };
     rounds.check(
         conversation, Question.HEADS, steps.within(PATIENCE, Dossier.getDefaultInstance(), onEnd));
+  }
+
+  /** As {@link #check}, and waits to reach another witness if this one is silent or cut off. */
+  public void checkWithAny(ConversationId conversation, Runnable then) {
+    long untilMillis = steps.nowMillis() + TIME_TO_REACH_ANOTHER.toMillis();
+    exchange(conversation, missed -> askAgainIf(missed, conversation, untilMillis, then));
+  }
+
+  /** By an inquiry, which makes a witness that is cut off send the device on. */
+  private void askAgainIf(
+      boolean missed, ConversationId conversation, long untilMillis, Runnable then) {
+if (!missed || !rounds.mayReachAnother() || steps.nowMillis() >= untilMillis) {
+      then.run();
+      return;
+    }
+    Consumer<Answer> onEnd =
+        answer -> askAgainIf(answer.getDossiersCount() == 0, conversation, untilMillis, then);
+    rounds.retry(ASK_AGAIN_MILLIS, () -> inquire(conversation, Question.HEADS, PATIENCE, onEnd));
   }
 
   /**

@@ -130,8 +130,11 @@ public final class WitnessRounds
     return !witnesses.all().isEmpty();
   }
 
-  @Override
-  public boolean isInTouch() {
+  boolean mayReachAnother() {
+    return witnesses.all().size() > 1 && !connector.isUnreachable();
+  }
+
+  @Override public boolean isInTouch() {
     return briefed;
   }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only devices gave these changes to the witnesses, after the receipt.
 
-**Fix.** At level 3 the leader lodges them with its panel before it shows them to anyone, as it does positions. Those witnesses sync them, and pass them on until an owner has stored them.
+**Fix.** At level 3 the leader lodges them with its panel before it shows them to anyone, as it does positions. Those witnesses sync them, and pass them on until both owners have stored them. One was enough at first, which left a removal on a single disk while the other was down (`LodgedChangesTest`). It still is once 128 MB wait, so that a dead owner stops no receipts.
 A new leader repeats that for the entries that it has not seen shown, up to 4,096, which it finds in its log.
 
 The owner also keeps the receipt, and shows it only after a restore. At first it did not, and an independent check by a model found exports that called such a part whole.

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import java.util.LinkedHashMap;
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the changes that nodes have lodged, until an owner of their conversation has stored them.
+ * Holds the changes that nodes have lodged, until both owners of their conversation have stored them.
  * Receipts wait for this, and must not wait for an owner, which may be seconds behind. Thread-safe.
  */
 final class LodgedChanges {
@@ -35,12 +37,16 @@ final class LodgedChanges {
   private static final int LEAST_FILE_BYTES = 4096;
   private static final int FILES_AT_ONCE = 32;
 
+  /** By how many of a conversation's owners. */
+  enum Stored { BY_NONE, BY_SOME, BY_ALL }
+
   private final Path folder;
 
   // Guarded by this, which is never held while the disk works.
   private final Map<Path, Long> sizes = new HashMap<>();
   private final Queue<Path> due = new ArrayDeque<>();
-  private long heldBytes;
+  private final Queue<Path> withOneOwner = new ArrayDeque<>();
+ private long heldBytes;
 
   LodgedChanges(Path folder) throws IOException {
     PrivateFiles.createFolder(folder);
@@ -73,40 +79,58 @@ final class LodgedChanges {
     due.add(file);
   }
 
-  /**
-   * Call regularly.
-   *
-   * @param owners gives whether one of them has stored a change
-   */
-  void passOn(Function<LastingChange, CompletableFuture<Boolean>> owners, Executor disk) {
-    for (Path file : takeDue()) {
+  /** Call regularly. */
+  void passOn(Function<LastingChange, CompletableFuture<Stored>> owners, Executor disk) {
+    takeDue().forEach((file, isSpare) -> {
       var _ =
           read(file).stream()
               .map(owners)
               .reduce(
-                  CompletableFuture.completedFuture(true),
-                  (all, next) -> all.thenCombine(next, Boolean::logicalAnd))
-              .thenAcceptAsync(
-                  stored ->
-                      onTried(file, stored && (file.toFile().delete() || Files.notExists(file))),
-                  disk);
-    }
+                  CompletableFuture.completedFuture(Stored.BY_ALL),
+                  (all, next) -> all.thenCombine(next, Comparators::min))
+              .thenAcceptAsync(stored -> onTried(file, stored, isSpare), disk);
+    });
   }
 
-  private synchronized List<Path> takeDue() {
-    List<Path> some = new ArrayList<>();
-    while (!due.isEmpty() && sizes.size() - due.size() < FILES_AT_ONCE) {
-      some.add(due.remove());
+  /** With whether one owner has it. Only one of those is tried, to see if the other is back. */
+  private synchronized Map<Path, Boolean> takeDue() {
+    Map<Path, Boolean> some = new LinkedHashMap<>();
+    while (!due.isEmpty() && hasRoomToTry()) {
+      some.put(due.remove(), false);
+    }
+    if (!withOneOwner.isEmpty() && hasRoomToTry()) {
+      some.put(withOneOwner.remove(), true);
     }
     return some;
   }
 
-  private synchronized void onTried(Path file, boolean isGone) {
-    if (isGone) {
-      heldBytes -= Objects.requireNonNull(sizes.remove(file));
+  private boolean hasRoomToTry() {
+    return sizes.size() - due.size() - withOneOwner.size() < FILES_AT_ONCE;
+  }
+
+  private void onTried(Path file, Stored stored, boolean wasSpare) {
+    if (mayGo(stored) && (file.toFile().delete() || Files.notExists(file))) {
+      onGone(file, wasSpare && stored == Stored.BY_ALL);
     } else {
-      due.add(file);
+      requeue(file, stored);
     }
+  }
+
+  /** One dead owner must not fill this, since receipts would then stop. */
+  private synchronized boolean mayGo(Stored stored) {
+    return stored == Stored.BY_ALL || (stored == Stored.BY_SOME && heldBytes > MOST_BYTES / 2);
+  }
+
+  private synchronized void onGone(Path file, boolean ownerIsBack) {
+    heldBytes -= Objects.requireNonNull(sizes.remove(file));
+    if (ownerIsBack) {
+      due.addAll(withOneOwner);
+      withOneOwner.clear();
+    }
+  }
+
+  private synchronized void requeue(Path file, Stored stored) {
+    (stored == Stored.BY_SOME ? withOneOwner : due).add(file);
   }
 
   private static List<LastingChange> read(Path file) {

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import org.chainmail.witness.LodgedChanges.Stored;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
@@ -81,7 +82,7 @@ final class OwnerRoutes {
   }
 
   /** An owner answers the inquiry that follows a change only once it has committed both. */
-  void give(LastingChange change, Consumer<Boolean> onStored) {
+  void give(LastingChange change, Consumer<Stored> onStored) {
     ByteString conversation = Protos.bytes(change.conversation());
     List<InquiryLink> owners = ownership.isListed() ? ownersOf(change.conversation()) : List.of();
     Errand from = Errand.newBuilder().setUser("relay").build();
@@ -91,7 +92,7 @@ final class OwnerRoutes {
         from.toBuilder(),
         owners,
         loop,
-        answer -> onStored.accept(answer.getDossiersCount() > 0));
+        answer -> onStored.accept(answer.getDossiersCount() == 0 ? Stored.BY_NONE : answer.getPartial() ? Stored.BY_SOME : Stored.BY_ALL));
   }
 
   /** Whether a new session's first bulletin should wait for its listing. */

@@ -306,16 +306,15 @@ final class Standing {
    */
   private void awaitUnlistedWitnesses(Share filledAfresh) {
     if (filledAfresh.isEmpty()
-        || directory.deviceCount() == 0
-        || CurrentOwnership.isOnlyAPosition(ownership.ownName())) {
+        || directory.deviceCount() == 0) {
       return;
     }
     directory.servers().stream()
         .filter(server -> server.role() == Role.WITNESS)
         .map(server -> server.subject().name())
         .filter(name -> ownership.witnesses().stream().noneMatch(it -> it.name().equals(name)))
-        .sorted()
-        .forEach(name -> handovers.inherit(name, filledAfresh));
+        .filter(name -> !handsOverAll(lastMarkOf(name))) // A list of addresses names nobody.
+ .sorted() .forEach(name -> handovers.inherit(name, filledAfresh));
   }
 
   /**

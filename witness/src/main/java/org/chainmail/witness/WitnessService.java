@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import org.chainmail.witness.LodgedChanges.Stored;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -141,9 +142,9 @@ public final class WitnessService implements Gate, AutoCloseable {
                     : Optional.of("it reaches no owner of some conversations"));
   }
 
-  /** Gives whether one of them has stored it. Any thread may call it. */
-  CompletableFuture<Boolean> giveToOwners(LastingChange change) {
-    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+  /**  Any thread may call it. */
+  CompletableFuture<Stored> giveToOwners(LastingChange change) {
+    CompletableFuture<Stored> stored = new CompletableFuture<>();
     threads.sockets.execute(() -> rounds.routes().give(change, stored::complete));
     return stored;
   }

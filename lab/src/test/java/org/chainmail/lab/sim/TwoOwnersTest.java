@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -119,7 +120,29 @@ class TwoOwnersTest extends DisasterWard {
   }
 
   @Test
-  void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
+  void aCheckBeforeAnExportGoesOnToAWitnessThatIsNotCutOff() {
+    List<SimulatedWitness> owners = List.of(first, second);
+    SimulatedWitness third =
+        site.witnesses().stream().filter(it -> !owners.contains(it)).findAny().orElseThrow();
+    world.runFor(Duration.ofMinutes(11));
+    List<Runnable> mends =
+        owners.stream().map(owner -> sister.machine().cutWayTo(owner.machine())).toList();
+    var _ = doctor.machine().cutWayTo(third.machine());
+    world.runFor(Duration.ofMinutes(1));
+    owners.forEach(owner -> third.machine().cutWayTo(owner.machine()));
+    relay.nodes().forEach(node -> node.machine().cutWayTo(sister.machine()));
+    send(doctor, "stop the heparin");
+    world.runFor(Duration.ofMinutes(5));
+    mends.forEach(Runnable::run);
+
+    boolean relayAnswered =
+        await(sister, (it, result) -> it.conversation(ward).history().check(Duration.ZERO, result));
+
+    assertThat(relayAnswered).isFalse();
+    assertThat(sister.view(ward).orElseThrow().standing().owed()).isNotNull();
+  }
+
+  @Test void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
     world.runFor(Duration.ofMinutes(11));
     site.authority().machine().kill();
     site.witnesses().subList(0, 2).forEach(witness -> sister.machine().cutWayTo(witness.machine()));
@@ -309,7 +332,33 @@ class TwoOwnersTest extends DisasterWard {
   }
 
   @Test
-  void oneThatIsTakenOffAListOfAddressesIsAwaitedToo() {
+  void itDoesSoUnderAListOfAddressesToo() {
+    beginWithAddresses();
+    var _ = unplugTheOnlyHolderOfARemoval();
+    List<SimulatedWitness> rest =
+        site.witnesses().stream().filter(it -> !it.equals(first)).toList();
+    listByAddress(rest);
+
+    rest.forEach(SimulatedWard::wipe);
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(keptForTheDoctor()).isEmpty();
+    assertThat(second.whyNotReady().orElseThrow()).contains(first.name() + " has not handed over");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "an answer without the removal")
+  void itDoesSoThoughTheFormerOwnerIsRevoked() {
+    var _ = delistTheOnlyHolderOfARemoval();
+    site.authority().revoke(first.certificate());
+
+    site.ownersOf(ward).forEach(SimulatedWard::wipe);
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(keptForTheDoctor()).as("an answer without the removal").isEmpty();
+  }
+
+  @Test void oneThatIsTakenOffAListOfAddressesIsAwaitedToo() {
     beginWithAddresses();
     Runnable plugInFirst = unplugTheOnlyHolderOfARemoval();
     List<SimulatedWitness> rest =

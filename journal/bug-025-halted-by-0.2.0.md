@@ -6,6 +6,6 @@
 
 **Cause.** The entry is on the chain, and a receipt covers it.
 
-**Fix.** None, and none was tried. Taking the entry out would alter a history that the relay has signed, and passing over it would make an invalid entry good. Its members need a new conversation, and the warning of a broken link says so.
+**Fix.** That chain cannot go on. Taking the entry out would alter a history that the relay has signed, and passing over it would make an invalid entry good. But an admin can continue it in a successor, with its members and title, which cites the last good entry. The command line now says so.
 
-**Test.** `TamperingTest` checks those words. The halt itself has none, since it needs a chain that 0.2.0 wrote.
+**Test.** `BrokenLinkTest.anAdminCanContinueAConversationThatAnInvalidEntryHasHalted`, in which a lying relay stands in for 0.2.0.

@@ -42,4 +42,5 @@ Take two worlds. In one, a site loses power at 02:00 and returns at 09:00. In th
 Only devices know better, and each may be switched off for any length of time. So whatever a shard does in the first world it does in the second: it either never takes a message after a power cut, or reuses an index.
 The same holds if the witness was down from 02:00, unless chat stops with it. Both are in `RolledBackWitnessTest`, as known issues.
 
-Lodging with the authority too would cover a site whose witness is rolled back while its authority is not. That was not built. The manual gives both the same administrators, and a full restart must not need the authority.
+**Lodging with the authority too cannot mend it,** even if that is not rolled back. Chat must go on while the authority is down, since losing one server may stop nothing. Let it be down from 02:00 to 09:00 in both worlds, and its disk is the same in both too.
+It could only make the bug rarer, and only if every restart of the nodes waited for it, since one that gives up on it misses its word. That would let one dead authority keep a hospital from starting after a power cut. So it was not built.

@@ -6,4 +6,4 @@ The only cure at the witness is to want a second replica's word. But a snapshot 
 Followers could sign each acknowledgement for the leader to pass on, at one more signature for each batch on each replica. That would not stop the liar: it can say in a probe that the shard has lost data, or as leader send each follower another log.
 Raft trusts its members, and three replicas cannot outvote one that lies in any protocol. That takes four.
 
-What holds is that only a shard's own hosts count, that the log names the node, and that a closed shard loses nothing and goes on after `cluster resume`.
+What holds is that the log names the node, and that a closed shard loses nothing and goes on after `cluster resume`.

@@ -17,6 +17,7 @@ What the witnesses know to be committed is kept, and they now hear of each commi
 
 **Both stay open,** as `DoubtfulTailTest`. The survivor's disk is the same whether or not its tail was committed, so either rule is wrong in one case. For a crashed leader we cut, since devices can give back what was saved, and nobody can take back a fork.
 For a backup we keep, since all of its log is in doubt. Syncing each commit before its receipt would settle the first, at a second sync in a row for every send. Doing so only while no witness answers would miss a witness that loses its disk. Neither was built.
+Asking the operator before such a backup is used would change no outcome: they know no more than the disk does, and have no other copy.
 
 **That cut saved messages,** as an independent check by a model showed on real processes, in two ways. A leader that had yet to reach its witness took silence for ignorance. And a closed shard's own positions replaced those of the open one, and passed for a later term.
 A replica now closes only once it has heard the witnesses, or a probe has brought their words, and a closed shard lodges under another number (`aCrashedLeaderCutsNothingThatAWitnessWhichIsLateKnowsOf`, `aLatecomerLosesNothingThatItsMachineHadYetToSync`). So a latecomer waits for the witnesses too.

@@ -18,7 +18,9 @@ A new disk inherits the wait from whoever fills it, and a witness confirms no ch
 **A list of bare addresses** names nobody, so nobody was awaited. Each witness now learns from the feeds which certificate holds each position, and stores that name. When the addresses change, it waits for every such name until that witness has been heard out under the new list.
 One that is off such a list cannot follow it, so `/ready` asks for a list with names. `oneThatIsTakenOffAListOfAddressesIsAwaitedToo` failed before this. Witnesses that were certified under one name cannot be told apart.
 
-**Left.** Nobody waits if every disk that knew the earlier list is lost at once (`theWaitOutlastsTheLossOfAllThoseDisksAtOnce`, expected to fail). Empty witnesses then see just what those of a new cluster do. These were weighed, and not built:
+**If every disk that knew the earlier list is lost at once,** the empty witnesses wait for any that is certified and not listed. Under a list of addresses they at first did not. They now go by who has fed them (`itDoesSoUnderAListOfAddressesToo`, which failed before).
+
+**Left.** They do not wait for one that is revoked (`itDoesSoThoughTheFormerOwnerIsRevoked`, expected to fail). It can never be heard again, so the last copy is gone, and a wait could end only by the operator's word that it is. The revocation is that word. These were weighed, and not built:
 
 | Who else could remember | Why not |
 |---|---|

@@ -36,7 +36,8 @@ On real processes, a new cluster with 40 messages was given one old backup. It c
 
 **Not taken:** an id for each `init`, which must stay safe to repeat at any node. Nor the clock, since a quick second `init` would look like a few thousand elections.
 
-**Left.** Two creations draw the same term once in 524,287 times, and two by 0.3.0 or earlier always begin at 0.
+**Left.** Two creations draw the same term once in 524,287 times, and two by 0.3.0 or earlier always begin at 0 (`TwoCreationsTest`, expected to fail). It matters only if the witnesses were lost in between, and the two then share no disk, so they can only draw.
+More terms to draw from would lie above those of closed shards, which go by the clock and must be the latest. Stored logs would then compare the wrong way with new ones, which is a likelier harm than this.
 
 **Cost.** No format changes. Terms have up to 13 digits. A new shard's other voters wait one more round of probes. A backup of a trial, given by mistake to a node of the cluster that followed it, now always closes the shard.
 

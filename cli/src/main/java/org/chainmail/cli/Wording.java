@@ -163,7 +163,7 @@ final class Wording {
       warnings.add("Confirm anything urgent by other means, and tell your security team.");
     }
     if (status.state() == Status.State.BROKEN_LINK) {
-      warnings.add("If newer messages never come, start a new conversation.");
+      warnings.add("If newer messages never come, an admin can run 'chainmail continue'.");
     }
     status
         .missing()

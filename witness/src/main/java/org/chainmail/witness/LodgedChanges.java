@@ -1,14 +1,13 @@
 package org.chainmail.witness;
 
-import java.util.LinkedHashMap;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the changes that nodes have lodged, until both owners of their conversation have stored them.
- * Receipts wait for this, and must not wait for an owner, which may be seconds behind. Thread-safe.
+ * Holds the changes that nodes have lodged, until both owners of their conversation have stored
+ * them. Receipts wait for this, and must not wait for an owner, which may be seconds behind.
+ * Thread-safe.
  */
 final class LodgedChanges {
   private static final Logger LOG = LoggerFactory.getLogger(LodgedChanges.class);
@@ -38,7 +38,11 @@ final class LodgedChanges {
   private static final int FILES_AT_ONCE = 32;
 
   /** By how many of a conversation's owners. */
-  enum Stored { BY_NONE, BY_SOME, BY_ALL }
+  enum Stored {
+    BY_NONE,
+    BY_SOME,
+    BY_ALL
+  }
 
   private final Path folder;
 
@@ -46,7 +50,7 @@ final class LodgedChanges {
   private final Map<Path, Long> sizes = new HashMap<>();
   private final Queue<Path> due = new ArrayDeque<>();
   private final Queue<Path> withOneOwner = new ArrayDeque<>();
- private long heldBytes;
+  private long heldBytes;
 
   LodgedChanges(Path folder) throws IOException {
     PrivateFiles.createFolder(folder);
@@ -81,15 +85,17 @@ final class LodgedChanges {
 
   /** Call regularly. */
   void passOn(Function<LastingChange, CompletableFuture<Stored>> owners, Executor disk) {
-    takeDue().forEach((file, isSpare) -> {
-      var _ =
-          read(file).stream()
-              .map(owners)
-              .reduce(
-                  CompletableFuture.completedFuture(Stored.BY_ALL),
-                  (all, next) -> all.thenCombine(next, Comparators::min))
-              .thenAcceptAsync(stored -> onTried(file, stored, isSpare), disk);
-    });
+    takeDue()
+        .forEach(
+            (file, isSpare) -> {
+              var _ =
+                  read(file).stream()
+                      .map(owners)
+                      .reduce(
+                          CompletableFuture.completedFuture(Stored.BY_ALL),
+                          (all, next) -> all.thenCombine(next, Comparators::min))
+                      .thenAcceptAsync(stored -> onTried(file, stored, isSpare), disk);
+            });
   }
 
   /** With whether one owner has it. Only one of those is tried, to see if the other is back. */

@@ -1,6 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.witness.LodgedChanges.Stored;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
@@ -24,6 +23,7 @@ import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.witness.Errand;
 import org.chainmail.wire.witness.Errands;
 import org.chainmail.wire.witness.Inquiry;
+import org.chainmail.witness.LodgedChanges.Stored;
 import org.chainmail.witness.Ownership.Way;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,11 @@ final class OwnerRoutes {
         from.toBuilder(),
         owners,
         loop,
-        answer -> onStored.accept(answer.getDossiersCount() == 0 ? Stored.BY_NONE : answer.getPartial() ? Stored.BY_SOME : Stored.BY_ALL));
+        answer ->
+            onStored.accept(
+                answer.getDossiersCount() == 0
+                    ? Stored.BY_NONE
+                    : answer.getPartial() ? Stored.BY_SOME : Stored.BY_ALL));
   }
 
   /** Whether a new session's first bulletin should wait for its listing. */

@@ -305,8 +305,7 @@ final class Standing {
    * have. A new hospital has no devices, and so nothing to hand over.
    */
   private void awaitUnlistedWitnesses(Share filledAfresh) {
-    if (filledAfresh.isEmpty()
-        || directory.deviceCount() == 0) {
+    if (filledAfresh.isEmpty() || directory.deviceCount() == 0) {
       return;
     }
     directory.servers().stream()
@@ -314,7 +313,8 @@ final class Standing {
         .map(server -> server.subject().name())
         .filter(name -> ownership.witnesses().stream().noneMatch(it -> it.name().equals(name)))
         .filter(name -> !handsOverAll(lastMarkOf(name))) // A list of addresses names nobody.
- .sorted() .forEach(name -> handovers.inherit(name, filledAfresh));
+        .sorted()
+        .forEach(name -> handovers.inherit(name, filledAfresh));
   }
 
   /**

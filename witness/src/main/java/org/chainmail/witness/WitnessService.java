@@ -1,6 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.witness.LodgedChanges.Stored;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +28,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
 import org.chainmail.wire.transport.UnlessRevoked;
+import org.chainmail.witness.LodgedChanges.Stored;
 
 /** What a witness does, on the threads, connections and disk that it is given. */
 public final class WitnessService implements Gate, AutoCloseable {
@@ -142,7 +142,7 @@ public final class WitnessService implements Gate, AutoCloseable {
                     : Optional.of("it reaches no owner of some conversations"));
   }
 
-  /**  Any thread may call it. */
+  /** Any thread may call it. */
   CompletableFuture<Stored> giveToOwners(LastingChange change) {
     CompletableFuture<Stored> stored = new CompletableFuture<>();
     threads.sockets.execute(() -> rounds.routes().give(change, stored::complete));

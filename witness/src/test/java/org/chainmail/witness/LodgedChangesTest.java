@@ -1,14 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.protocol.Head;
-import org.chainmail.protocol.Statement;
-import org.chainmail.frames.Protos;
-import org.chainmail.wire.witness.RosterProof;
-import org.chainmail.protocol.Role;
-import org.chainmail.wire.identity.Issuer;
-import org.chainmail.protocol.Receipt;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.ConversationId;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +8,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.LastingChange;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Statement;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.witness.RosterProof;
 import org.chainmail.witness.LodgedChanges.Stored;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +64,9 @@ class LodgedChangesTest {
   private static LastingChange changeIn(int shard) {
     ConversationId ward = new ConversationId(shard, Hash.ZERO);
     Receipt receipt =
-        Receipt.sign(new Statement(ward, new Head(1, Hash.ZERO), Hash.ZERO, Hash.ZERO), Issuer.generate().newIdentity(Role.RELAY, "n1").signer());
+        Receipt.sign(
+            new Statement(ward, new Head(1, Hash.ZERO), Hash.ZERO, Hash.ZERO),
+            Issuer.generate().newIdentity(Role.RELAY, "n1").signer());
     return new LastingChange(
         ward, RosterProof.newBuilder().setReceipt(Protos.bytes(receipt.encode())).build());
   }

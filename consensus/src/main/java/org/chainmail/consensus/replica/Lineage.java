@@ -20,7 +20,7 @@ public final class Lineage {
 
   private Lineage() {}
 
-  static long firstTerm() {
+  public static long firstTerm() {
     return SPACING * ThreadLocalRandom.current().nextLong(1, END_OF_OPEN_TERMS / SPACING);
   }
 

@@ -104,7 +104,11 @@ public final class HeadChecks {
 
   /** Gives whether it went unanswered. */
   private void exchange(ConversationId conversation, Consumer<Boolean> then) {
-    Consumer<Dossier> onEnd = dossier -> { noteIfMissed(dossier.getConversation().isEmpty()); then.accept(dossier.getConversation().isEmpty()); };
+    Consumer<Dossier> onEnd =
+        dossier -> {
+          noteIfMissed(dossier.getConversation().isEmpty());
+          then.accept(dossier.getConversation().isEmpty());
+        };
     rounds.check(
         conversation, Question.HEADS, steps.within(PATIENCE, Dossier.getDefaultInstance(), onEnd));
   }
@@ -118,7 +122,7 @@ public final class HeadChecks {
   /** By an inquiry, which makes a witness that is cut off send the device on. */
   private void askAgainIf(
       boolean missed, ConversationId conversation, long untilMillis, Runnable then) {
-if (!missed || !rounds.mayReachAnother() || steps.nowMillis() >= untilMillis) {
+    if (!missed || !rounds.mayReachAnother() || steps.nowMillis() >= untilMillis) {
       then.run();
       return;
     }

@@ -134,7 +134,8 @@ public final class WitnessRounds
     return witnesses.all().size() > 1 && !connector.isUnreachable();
   }
 
-  @Override public boolean isInTouch() {
+  @Override
+  public boolean isInTouch() {
     return briefed;
   }
 

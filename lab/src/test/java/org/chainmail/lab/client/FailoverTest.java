@@ -25,12 +25,16 @@ import org.chainmail.cluster.Server;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FailoverTest {
   @RegisterExtension final Hospital hospital = new Hospital();
 
-  @Test
-  void sendsGoOnThroughAnotherNodeWhenTheirsFreezesAndWhenItDies() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void sendsGoOnThroughAnotherNodeWhenTheirsStandsStillAndWhenItDies(Standstill standstill)
+      throws IOException {
     Cable cable = new Cable(hospital);
     Device ann = hospital.device("ann", cable);
     Device ben = hospital.device("ben");
@@ -40,12 +44,15 @@ class FailoverTest {
     List<String> texts = IntStream.range(0, 300).mapToObj(i -> "message " + i).toList();
 
     Server frozen = nodeOf(cable);
-    frozen.pause();
+    Runnable thaw = standstill.strike(frozen);
     try {
+      if (standstill == Standstill.HUNG_DISK) { // Until it notices, it can still pass sends on.
+        eventually(() -> frozen.whyNotReady().orElse("").contains("its disk"));
+      }
       texts.subList(0, 100).stream().map(ward::send).toList().forEach(Hospital::saved);
       assertThat(nodeOf(cable).name()).isNotEqualTo(frozen.name());
     } finally {
-      frozen.resume();
+      thaw.run();
     }
     hospital.cluster().awaitSettled();
     Server killed = nodeOf(cable);

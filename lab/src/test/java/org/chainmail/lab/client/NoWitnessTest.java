@@ -10,35 +10,38 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Send;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
-import org.chainmail.lab.chaos.faults.Disks;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class NoWitnessTest {
   @RegisterExtension final Hospital hospital = new Hospital();
 
-  @Test
+  @ParameterizedTest
+  @EnumSource
   @Hospital.Witnesses(2)
-  void chatGoesOnWithOneOfTwoAndWaitsWithNoneAndTheNodesSayWhy() {
+  void chatGoesOnWithOneOfTwoAndWaitsWithNoneAndTheNodesSayWhy(Standstill standstill) {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
     cluster.witnesses().getFirst().kill();
     long first = saved(ward.send("give dose")).index();
 
-    cluster.witnesses().getLast().pause();
-    eventually(() -> Disks.isStill(cluster.witnesses().getLast().pid().orElseThrow()));
+    Runnable thaw = standstill.strike(cluster.witnesses().getLast());
     Send stop = ward.send("stop dose");
 
-    eventually(() -> stop.settled().isDone() || !cluster.status().getReady());
-    assertThat(stop.settled()).isNotDone();
-    for (Server node : cluster.nodes()) {
-      eventually(() -> node.whyNotReady().orElse("").contains("no witness answers"));
-      eventually(() -> Files.readString(node.log()).contains("wait for the witnesses to answer"));
-    }
-    assertThat(stop.settled()).isNotDone();
+    try {
+      eventually(() -> stop.settled().isDone() || !cluster.status().getReady());
+      assertThat(stop.settled()).isNotDone();
+      for (Server node : cluster.nodes()) {
+        eventually(() -> node.whyNotReady().orElse("").contains("no witness answers"));
+        eventually(() -> Files.readString(node.log()).contains("wait for the witnesses to answer"));
+      }
+      assertThat(stop.settled()).isNotDone();
 
-    cluster.witnesses().getFirst().start();
-    cluster.witnesses().getLast().resume();
+      cluster.witnesses().getFirst().start();
+    } finally {
+      thaw.run();
+    }
     assertThat(saved(stop).index()).isEqualTo(first + 1);
   }
 }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
+import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.frames.Protos;
@@ -75,6 +77,25 @@ class BrokenLinkTest extends Story {
     relay.tamper(bob.user(), Lies.atPair(stop, edit::apply));
 
     awaitAlarm(hospital.device("bob"));
+  }
+
+  /** As release 0.2.0 could leave a conversation. */
+  @Test
+  void anAdminCanContinueAConversationThatAnInvalidEntryHasHalted() {
+    Branch real = relay.trunk(ward);
+    long last = summary(alice).head().index();
+    Branch halted = real.forcing(List.of(Lies.altered(real.entryAt(last))));
+    relay.show(halted, alice.user(), bob.user());
+    awaitAlarm(alice);
+    awaitAlarm(bob);
+
+    Send founding = get(in(alice).continueInSuccessor());
+
+    assertThat(get(founding.settled())).isInstanceOf(Outcome.Saved.class);
+    Conversation next = bob.conversation(founding.conversation().id());
+    assertThat(get(next.catchUp()).predecessor().orElseThrow().lastAgreed().index())
+        .isEqualTo(last);
+    assertThat(get(next.send("carrying on").settled())).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

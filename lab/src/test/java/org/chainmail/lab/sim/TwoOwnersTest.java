@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -28,6 +27,7 @@ import org.chainmail.device.heads.Kept;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Machine;
@@ -142,7 +142,8 @@ class TwoOwnersTest extends DisasterWard {
     assertThat(sister.view(ward).orElseThrow().standing().owed()).isNotNull();
   }
 
-  @Test void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
+  @Test
+  void devicesLearnOfAnAddedWitnessBeforeTheyNeedIt() {
     world.runFor(Duration.ofMinutes(11));
     site.authority().machine().kill();
     site.witnesses().subList(0, 2).forEach(witness -> sister.machine().cutWayTo(witness.machine()));
@@ -358,7 +359,8 @@ class TwoOwnersTest extends DisasterWard {
     assertThat(keptForTheDoctor()).as("an answer without the removal").isEmpty();
   }
 
-  @Test void oneThatIsTakenOffAListOfAddressesIsAwaitedToo() {
+  @Test
+  void oneThatIsTakenOffAListOfAddressesIsAwaitedToo() {
     beginWithAddresses();
     Runnable plugInFirst = unplugTheOnlyHolderOfARemoval();
     List<SimulatedWitness> rest =

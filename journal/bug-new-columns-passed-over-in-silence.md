@@ -10,6 +10,8 @@
 
 **Test.** `ListSlipsTest` and `ExampleBotsTest.seatingRefusesASlip`.
 
-**Not taken.** Refusing every unknown column of a staff list: an export has dozens, and a refused sync revokes no leaver. Revoking on a past end date, or on a bare "Disabled": contracts are renewed, the word can describe a person, and a revocation cannot be undone.
+**Second fix.** Naming a column was not enough: staff who were marked as gone in unknown words, or by an end date under an unknown heading, read on. Now an unknown column whose cells differ stops the list, until `--ignore-column` names it. That was first rejected, because an export has dozens of columns and a refused sync revokes no leaver. But the operator pays that once, and hears of it.
 
-**Cost.** A mark under a heading and in words that are both unknown is only named. A merged cell and someone with no ward are the same bytes, so `seat_wards.py` refuses a list that looks grouped by ward, names each such row in any other, and takes the answer as `--empty-ward`.
+**Not taken.** Revoking on a past end date, or on a bare "Disabled": contracts are renewed, the word can describe a person, and a revocation cannot be undone.
+
+**Cost.** A mark in unknown words under a harmless heading, such as the job title, passes. A merged cell and someone with no ward are the same bytes, so `seat_wards.py` refuses a list that looks grouped by ward, names each such row in any other, and takes the answer as `--empty-ward`.

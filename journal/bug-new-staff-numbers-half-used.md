@@ -13,3 +13,7 @@
 **Not taken.** Renaming a login. Signed entries name members by it.
 
 **Cost.** A staff number of letters alone needs `--without-numbers`. A filler that looks real, and that only one person has at a time, passes.
+
+**Second fix.** With `--without-numbers`, a list still invited a namesake to a colleague's login. A row with no number now gets no invitation if its login has ever had a device. The test is `aListWithoutNumbersInvitesNobody…`.
+
+**No fix is possible** for the rest. If an operator invites a login by name, or the provider vouches for one that has never signed in, a namesake's request has the same bytes as the owner's request for a second device. Refusing both would leave a hospital without numbers no way to replace a phone.

@@ -52,6 +52,15 @@ final class Departures {
     }
   }
 
+  /** Columns that tell people apart in ways that have nothing to do with leaving. */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "(job)?(title|role)|post|position|profession|grade|band|special(i)?ty|staffgroup"
+              + "|wards?|unit|team|site|location|division|costcent(re|er)|(line)?manager"
+              + "|(work|mobile)?(tele)?phone(number)?|mobile|bleep|pager|extension|e?mail(address)?"
+              + "|(first|middle|last|given|fore|sur|family|preferred|full|display|vor|nach)?names?"
+              + "|initials|(start|hire)date");
+
   private static final Pattern YES = Pattern.compile("true|yes|y|x|1|wahr|ja|vrai|oui");
   private static final Pattern NO = Pattern.compile("false|no|n|0|falsch|nein|faux|non");
   private static final Pattern HERE =
@@ -83,6 +92,14 @@ final class Departures {
 
   List<Integer> passedOver() {
     return columns.keySet().stream().filter(it -> columns.get(it) == Kind.OTHER).toList();
+  }
+
+  /** No list of words for "gone" has an end, so any unknown column that varies may be one. */
+  List<Integer> doubtful() {
+    return passedOver().stream()
+        .filter(it -> !is(HARMLESS, StaffColumns.key(sheet.headings().get(it))))
+        .filter(it -> sheet.column(it).distinct().limit(2).count() > 1)
+        .toList();
   }
 
   boolean marksAsGone(List<String> row) throws AuthorityRefusal {

@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
@@ -57,7 +58,8 @@ final class DeviceRecords {
   private final Map<Hash, Known> records = new ConcurrentHashMap<>();
   private final Map<ByteString, ByteString> spareKeys = new ConcurrentHashMap<>();
   private final Multimap<UserId, Hash> spareKeysOf = ArrayListMultimap.create();
-  private final AtomicBoolean unsaved = new AtomicBoolean();
+  private final Set<UserId> enrolled = ConcurrentHashMap.newKeySet();
+ private final AtomicBoolean unsaved = new AtomicBoolean();
 
   DeviceRecords(Path folder) {
     this.file = folder.resolve(FILE_NAME);
@@ -71,7 +73,8 @@ final class DeviceRecords {
         spareKeys.putIfAbsent(Protos.bytes(certificate.claims().encryptionKey()), encoded);
         spareKeysOf.put(certificate.subject(), id);
       }
-      records.put(id, new Known(certificate, change));
+      if (certificate.role() == Role.DEVICE) { enrolled.add(certificate.subject()); }
+ records.put(id, new Known(certificate, change));
     }
     change.getRevocationsList().forEach(it -> onRevoked(Revocation.decode(it.toByteArray())));
     change.getRetiredList().forEach(it -> expose(Certificate.decode(it.toByteArray()).id()));
@@ -102,7 +105,9 @@ final class DeviceRecords {
     return records.containsKey(id);
   }
 
-  DeviceRecord of(Certificate device) {
+  boolean hasEverEnrolled(UserId user) { return enrolled.contains(user); }
+
+ DeviceRecord of(Certificate device) {
     DeviceRecord.Builder record = DeviceRecord.newBuilder().setId(Protos.bytes(device.id()));
     Known known = records.get(device.id());
     if (known != null) {

@@ -1,5 +1,8 @@
 package org.chainmail.authority;
 
+import java.util.stream.Collectors;
+import org.chainmail.wire.authority.PersonRecord;
+import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param gone those whom it marks as having left, who are not among the people
  * @param quotedLogins what could be logins inside rows of several lines, with each row's line
  * @param remarks what the operator should hear of how it was read
+ * @param doubtfulHeadings quoted: the unknown columns that could mark someone as gone
  */
 public record StaffList(
     Path file,
@@ -35,7 +39,7 @@ public record StaffList(
     List<Person> posts,
     Set<UserId> gone,
     Map<String, Long> quotedLogins,
-    List<String> remarks) {
+    List<String> remarks, String doubtfulHeadings) {
 
   /** The department or the staff number is absent if the list has no such column. */
   public record Person(
@@ -94,7 +98,7 @@ public record StaffList(
         List.copyOf(posts),
         gone,
         sheet.quotedLogins(columns.user()),
-        remarks(sheet, departures, gone.size()));
+        remarks(sheet, departures, gone.size()), sheet.quotedHeadings(departures.doubtful()));
   }
 
   private static List<String> remarks(Sheet sheet, Departures departures, int gone) {
@@ -116,6 +120,29 @@ public record StaffList(
   public List<Person> unnumbered() {
     ListedNumbers numbers = new ListedNumbers(people);
     return people.stream().filter(person -> numbers.flawOf(person).isPresent()).toList();
+  }
+
+  /** Unnumbered, on a login that has had a device, so the row may be a namesake's. */
+  public Set<UserId> possibleNamesakes(List<PersonRecord> directory) {
+    Map<String, String> numbersOfUsed =
+        directory.stream().filter(it -> it.getHasEnrolled() && !it.getLeft()).collect(Collectors.toMap(PersonRecord::getUser, PersonRecord::getStaffNumber));
+    Set<UserId> possible = new LinkedHashSet<>();
+    for (Person person : unnumbered()) {
+      String bound = numbersOfUsed.get(person.user.name());
+      // The authority itself refuses a row that would change the number.
+      if (bound != null && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
+        possible.add(person.user);
+      }
+    }
+    return possible;
+  }
+
+  public void requireKnownColumns() throws IOException {
+    if (!doubtfulHeadings.isEmpty()) {
+      throw new IOException(
+          "Nothing was changed. %s has unknown columns, which could say that someone has gone: %s. Take out the rows of all who have, and name each column with --ignore-column."
+              .formatted(file, doubtfulHeadings));
+    }
   }
 
   public void requireNumbers() throws IOException {

@@ -20,8 +20,9 @@ import org.chainmail.wire.authority.PersonRecord;
  * What must change for the directory to match a whole staff list.
  *
  * @param staffBefore how many people the directory holds, leavers and services apart
+ * @param uninvited those who would be invited again, if they could be told from a namesake
  */
-public record StaffPlan(List<Step> steps, long staffBefore) {
+public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvited) {
   /** More than this share leaving at once is more likely a list that was cut short. */
   private static final double USUAL_DEPARTURES = 0.05;
 
@@ -58,12 +59,15 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
       }
     }
     List<Step> steps = new ArrayList<>();
+ Set<UserId> possibleNamesakes = list.possibleNamesakes(directory);
+ List<UserId> uninvited = new ArrayList<>();
     for (StaffList.Person person : list.people()) {
       PersonRecord before =
           Objects.requireNonNullElse(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
       Set<Change> changes = changes(before, person);
-      Order.Builder order = person.toOrder();
+      if (possibleNamesakes.contains(person.user()) && changes.remove(Change.INVITED_AGAIN)) { uninvited.add(person.user()); }
+ Order.Builder order = person.toOrder();
       if (!Collections.disjoint(
           changes, Set.of(Change.JOINS, Change.RETURNS, Change.INVITED_AGAIN))) {
         order.setInvitationMs(invitations.toMillis());
@@ -80,7 +84,7 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
     }
     list.requireAbsent(
         steps.stream().map(Step::order).filter(Order::getLeaves).map(Order::getUser).toList());
-    return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count());
+    return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count(), uninvited);
   }
 
   private static boolean canLeave(PersonRecord person) {

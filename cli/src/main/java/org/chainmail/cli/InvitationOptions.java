@@ -1,5 +1,8 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.UserId;
+import com.google.common.base.Joiner;
+import java.util.Collection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,11 +67,10 @@ final class InvitationOptions {
 
   StaffList read(Path list, Consumer<String> operator) throws IOException {
     StaffList read = StaffList.read(list, sheet.format(), nameColumn, numberColumn);
-    read.remarks().forEach(operator);
-    if (!withoutNumbers) {
-      read.requireNumbers();
-      return read;
-    }
+    if (!withoutNumbers) { read.requireNumbers(); }
+ read.requireKnownColumns();
+ read.remarks().forEach(operator);
+    
     List<StaffList.Person> unnumbered = read.unnumbered();
     if (!unnumbered.isEmpty()) {
       operator.accept(
@@ -76,6 +78,14 @@ final class InvitationOptions {
               .formatted(unnumbered.size(), unnumbered.getFirst().user()));
     }
     return read;
+  }
+
+  static void tellOfUninvited(Collection<UserId> possibleNamesakes, Consumer<String> operator) {
+    if (!possibleNamesakes.isEmpty()) {
+      operator.accept(
+          "Not invited, since their logins have been used, and no staff number shows that it was by them: %s. Make sure of each, and then run 'authority invite USER'."
+              .formatted(Joiner.on(", ").join(possibleNamesakes)));
+    }
   }
 
   Order confirmed(Order.Builder order) {

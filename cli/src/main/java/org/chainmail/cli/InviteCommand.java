@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -114,7 +115,9 @@ final class InviteCommand extends AuthorityAction {
       throw misuse("Give either USER, with any options about that one person, or --csv.");
     }
     StaffList list = options.read(staff, this::tell);
-    List<Order> orders = list.people().stream().map(person -> inviting(person.toOrder())).toList();
+    Set<UserId> uninvited = list.unnumbered().isEmpty() ? Set.of() : list.possibleNamesakes(authority.people());
+    InvitationOptions.tellOfUninvited(uninvited, this::tell);
+    List<Order> orders = list.people().stream().filter(person -> !uninvited.contains(person.user())).map(person -> inviting(person.toOrder())).toList();
     JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());
     tell("Inviting %d, by the column '%s'.".formatted(orders.size(), list.userHeading()));

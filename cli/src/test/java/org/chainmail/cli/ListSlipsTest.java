@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Certificate;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +59,36 @@ class ListSlipsTest extends OperatorTest {
         .contains("line 3", heading, "--ignore-column")
         .doesNotContain("line 2");
     assertThat(operate(Exit.DONE, "sync", list, "--ignore-column", heading)).hasLineCount(2);
+  }
+
+  @Test
+  void anUnknownColumnThatTellsPeopleApartStopsTheListUntilItIsIgnored() throws IOException {
+    String list =
+        staffList(
+            HEADINGS + ",Zatrudniony,Koniec umowy,Job title",
+            "ada,Ada,1,tak,,Nurse",
+            "ben,Ben,2,nie,2020-03-31,Porter");
+
+    assertThat(operate(Exit.ERROR, "sync", list))
+        .contains("Zatrudniony", "Koniec umowy", "--ignore-column")
+        .doesNotContain("Job title");
+    assertThat(operate(Exit.ERROR, "invite", "--csv", list)).contains("Zatrudniony");
+    operate(Exit.DONE, "sync", list, "--ignore-column=Zatrudniony", "--ignore-column=Koniec umowy");
+  }
+
+  @Test
+  void aListWithoutNumbersInvitesNobodyToALoginThatHasBeenUsed() throws IOException {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "jsmith"));
+    String list = staffList("login,name", "jsmith,jsmith", "new,Nina");
+
+    assertThat(operate(Exit.DONE, "invite", "--csv", list, "--without-numbers"))
+        .contains("Nina")
+        .doesNotContain("jsmith");
+    assertThat(told).contains("Not invited", "jsmith");
+
+    authority.revoke(new UserId("jsmith"), phone.id());
+    assertThat(operate(Exit.DONE, "sync", list, "--without-numbers")).isEmpty();
+    assertThat(told).contains("Not invited", "jsmith");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.util.ArrayList;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
@@ -105,7 +106,25 @@ final class EraseCommand extends DeviceAction {
     return worst;
   }
 
-  private int order(Conversation part, long before) throws Exception {
+  private List<Message> correctionsFrom(long index, Conversation part) throws Exception {
+    List<Message> found = new ArrayList<>();
+    List<Item> page = await(part.from(index, PAGE));
+    for (; !page.isEmpty(); page = await(part.from(page.getLast().index() + 1, PAGE))) {
+      Item.messagesIn(page).stream().filter(ErasureCut::isCorrection).forEach(found::add);
+    }
+    return found;
+  }
+
+  private int order(Conversation part, long wanted) throws Exception {
+    long before =
+        correctionsFrom(wanted, part).isEmpty()
+            ? wanted
+            : ErasureCut.atMost(wanted, List.of(part.id()), correctionsFrom(0, part));
+    if (before < wanted) {
+      tell(
+          "Everything from %d on is kept, since a later message would read differently without that version."
+              .formatted(before));
+    }
     int status = settle(part.eraseBefore(before));
     if (status == Exit.DONE) {
       await(part.erasure());

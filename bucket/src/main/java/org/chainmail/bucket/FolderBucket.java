@@ -18,14 +18,13 @@ import org.chainmail.wire.identity.PrivateFiles;
  * @param keptFreeBytes what it leaves free, since a node may share the disk
  */
 record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
-  private static final int MARK_BYTES = 64;
+  
 
   @Override
   public void put(String key, byte[] content) throws IOException {
     Path file = pathOf(key);
     // A node whose marks stood still could delete nothing, and so never make room.
-    boolean takesRoom = content.length > MARK_BYTES || !Files.exists(file);
-    if (takesRoom && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
+    if (!Marks.isKeyOfOne(key) && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
       throw new IOException(
           "%s is full: %d MiB of its disk are kept free".formatted(root, keptFreeBytes >> 20));
     }

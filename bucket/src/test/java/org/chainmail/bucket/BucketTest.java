@@ -115,6 +115,16 @@ class BucketTest {
   }
 
   @Test
+  void nodesThatStartOnAFullFolderCanMakeRoom() throws IOException {
+    Nodes nodes = new Nodes(BucketUse.FILES, "Larkspur");
+    nodes.startAll(new FolderBucket(folder, 0)).tend(2).on("n1").put("x", SMALL);
+
+    nodes.startAll(new FolderBucket(folder, Long.MAX_VALUE)).tend(40).on("n1").delete("x");
+
+    assertThat(folder.resolve("x")).doesNotExist();
+  }
+
+  @Test
   void anothersDataIsLeftAlone() throws IOException {
     Bucket bucket = open(false);
     new Nodes(BucketUse.FILES, "Larkspur").startAll(bucket).tend(2).on("n1").put("x", SMALL);

@@ -55,6 +55,9 @@ abstract class BackupAction extends Action {
 
   abstract int run(StoredBackup backup) throws IOException;
 
+ /** Before the bucket is opened, which may hang or fail. */
+ void prepare() throws IOException {}
+
   @Override
   public final Integer call() throws IOException {
     if (newest && longest) {
@@ -65,7 +68,9 @@ abstract class BackupAction extends Action {
             ? StoredBackup.Take.NEWEST
             : longest ? StoredBackup.Take.LONGEST : StoredBackup.Take.ONLY;
     long beforeMillis = before == null ? Long.MAX_VALUE : before.toEpochMilli();
-    try (Bucket bucket = address().open()) {
+    BucketAddress address = address();
+ prepare();
+ try (Bucket bucket = address.open()) {
       return run(new StoredBackup(bucket, new StoredBackup.Choice(beforeMillis, take)));
     }
   }

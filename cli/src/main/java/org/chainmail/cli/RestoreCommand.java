@@ -45,6 +45,24 @@ final class RestoreCommand extends BackupAction {
   private volatile boolean foundAnotherHistory;
 
   @Override
+  void prepare() throws IOException {
+    if (nodeFile != null) {
+      NodeRestore.reserve(NodeConfig.load(nodeFile).data());
+    } else if (authority == null) {
+      List<Server> stopped =
+          dir.open().servers().stream().filter(it -> it.isLocal() && it.kind() != Server.Kind.WITNESS && !it.isUp()).toList();
+      if (stopped.isEmpty()) {
+        throw new CommandFailure("Nothing was restored, because every node and authority here is running. Stop those that are to be restored, and move their data away.");
+      }
+      for (Server server : stopped) {
+        if (server.kind() != Server.Kind.AUTHORITY) {
+          NodeRestore.reserve(NodeConfig.load(server.config()).data());
+        }
+      }
+    }
+  }
+
+  @Override
   int run(StoredBackup backup) throws IOException {
     Optional<byte[]> directory = directoryOf(backup);
     if (before != null) {
@@ -160,7 +178,8 @@ final class RestoreCommand extends BackupAction {
       throw new CommandFailure("That backup is of another hospital than %s's.".formatted(name));
     }
     if (Groups.node(backup.map(), name).isEmpty()) {
-      tell("The backup knows no node %1$s. Start it, and 'cluster add %1$s'.".formatted(name));
+      NodeRestore.release(config.data());
+ tell("The backup knows no node %1$s. Start it, and 'cluster add %1$s'.".formatted(name));
       return;
     }
     try (NodeRestore restore = new NodeRestore(backup, name, config.data())) {

@@ -21,9 +21,14 @@ class SecondRestoreIT {
       await()
           .atMost(Typed.PATIENCE)
           .untilAsserted(() -> ward.onCluster("cluster", "verify-backup").succeeds());
-      ward.onCluster("down").succeeds();
+      assertThat(ward.onCluster("cluster", "restore").exitsWith(Exit.ERROR).err()).contains("Nothing was restored");
+ ward.onCluster("down").succeeds();
       Path data = ward.dir().resolve("n1/data");
       Files.move(data, folder.resolve("lost"));
+      Path unmounted = Files.move(folder.resolve("backup"), folder.resolve("unmounted"));
+      ward.onCluster("cluster", "restore").exitsWith(Exit.ERROR);
+      assertThat(data.resolve("restore-unfinished")).as("what keeps it from starting").exists();
+      Files.move(unmounted, folder.resolve("backup"));
       Path shard = folder.resolve("backup/shard-0");
       Path uncopied = Files.move(shard, folder.resolve("uncopied"));
       ward.onCluster("cluster", "restore").exitsWith(Exit.PENDING);

@@ -129,7 +129,7 @@ final class ClusterNode implements Links.Receiver {
       throw new IOException(
           "the restore of "
               + options.data()
-              + " was cut short, so run 'chainmail cluster restore' again");
+              + " was cut short, so run 'chainmail cluster restore' again. To go without the backup, move that folder away");
     }
     Disk.sweep(options.data());
     maps.load();

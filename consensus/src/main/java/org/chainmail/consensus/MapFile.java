@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** This node's copy of the cluster map. A map is on the disk before anything acts on it. */
 final class MapFile implements MetaMachine.Publisher {
-  private static final String NAME = "map";
+  static final String NAME = "map";
   private static final Logger log = LoggerFactory.getLogger(MapFile.class);
 
   private final Path file;

@@ -38,6 +38,20 @@ public final class NodeRestore implements AutoCloseable {
     lock = DataLock.take(data);
   }
 
+  /** Keeps a node that has lost its disk from starting while the backup is still being read. */
+  public static void reserve(Path data) throws IOException {
+    Disk.createFolder(data);
+    if (!Files.exists(data.resolve(MapFile.NAME))) {
+        try (var _ = DataLock.take(data)) {
+          PrivateFiles.write(data.resolve(UNFINISHED), new byte[0]);
+        } }
+  }
+
+  /** For a node of which the backup has nothing. */
+  public static void release(Path data) throws IOException {
+    Files.deleteIfExists(data.resolve(UNFINISHED));
+  }
+
   /** These are newer than any backup, and are left alone. */
   public List<Integer> shardsPresent() {
     return own.stream().filter(shard -> Files.exists(data.resolve(Groups.name(shard)))).toList();

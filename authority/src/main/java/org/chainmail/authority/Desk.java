@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import java.util.concurrent.locks.Lock;
+import com.google.common.util.concurrent.Striped;
 import com.google.common.base.Enums;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -57,6 +59,8 @@ final class Desk {
   private final Copies copies;
   private final ActDesk acts;
   private final Powers powers;
+ private final OrderTurns turns = new OrderTurns();
+ private final Striped<Lock> attentionLocks = Striped.lock(256);
   private final Supplier<List<HostAndPort>> advertised;
 
   Desk(
@@ -79,9 +83,16 @@ final class Desk {
   /** The peer is null for a guest. */
   AuthorityReply.Builder answer(AuthorityRequest request, Caller caller, @Nullable Certificate peer)
       throws IOException, InterruptedException {
-    AuthorityReply.Builder reply = AuthorityReply.newBuilder();
+    try {
+      return answerInTurn(request, caller, peer);
+    } catch (OrderTurns.OutOfTurn e) {
+      return AuthorityReply.newBuilder().setTakeTurn(e.turn);
+    }
+  }
 
-    if (peer == null) {
+  private AuthorityReply.Builder answerInTurn(AuthorityRequest request, Caller caller, @Nullable Certificate peer)
+      throws IOException, InterruptedException {
+    AuthorityReply.Builder reply = AuthorityReply.newBuilder(); if (peer == null) {
       return answerGuest(request);
     }
     requireInGoodStanding(peer);
@@ -90,8 +101,7 @@ final class Desk {
       authority.hearsay().take(request, peer);
       fellows.passOn(request, peer);
     }
-    if (PagerDesk.serves(request, peer)) {
-      return devices.pager.answer(request, peer.subject());
+    if (PagerDesk.serves(request, peer)) { return request.hasMute() || request.hasGoOffDuty() ? changeAttention(request, peer) : devices.pager.answer(request, peer.subject());
     }
     if (DeviceDesk.serves(request, peer)) {
       return request.hasPushSubscription()
@@ -202,6 +212,17 @@ final class Desk {
     };
   }
 
+  private AuthorityReply.Builder changeAttention(AuthorityRequest request, Certificate device) throws IOException {
+    Lock own = attentionLocks.get(device.subject());
+    own.lock();
+    try {
+      turns.take(request, device);
+      return devices.pager.answer(request, device.subject());
+    } finally {
+      own.unlock();
+    }
+  }
+
   void onClosed(Caller caller) {
     copies.followers.left(caller);
     levels.onClosed(caller);
@@ -272,9 +293,7 @@ final class Desk {
       AuthorityRequest request, @Nullable Certificate peer, Change change) throws IOException {
     synchronized (authority.ledger()) {
       if (peer != null) {
-        requireInGoodStanding(peer);
-        powers.require(request, peer);
-      }
+        requireInGoodStanding(peer); powers.require(request, peer); turns.take(request, peer); }
       if (!request.hasRevoke()) {
         refuseIfBehind(peer);
       }

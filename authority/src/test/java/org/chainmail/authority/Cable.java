@@ -1,5 +1,8 @@
 package org.chainmail.authority;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -20,6 +23,11 @@ final class Cable implements AutoCloseable {
   private final int port;
   private final BooleanSupplier isCut;
 
+  private final CompletableFuture<Void> delayed = new CompletableFuture<>();
+  private final CompletableFuture<Void> delivered = new CompletableFuture<>();
+  private final CompletableFuture<Void> answered = new CompletableFuture<>();
+  private volatile boolean isDelaying;
+
   Cable(int port, BooleanSupplier isCut) throws IOException {
     this.port = port;
     this.isCut = isCut;
@@ -28,6 +36,20 @@ final class Cable implements AutoCloseable {
 
   HostAndPort address() {
     return HostAndPort.fromParts("127.0.0.1", listener.getLocalPort());
+  }
+
+  /** The next thing that the near end sends is kept. What follows it waits for the answer. */
+  void delay() {
+    isDelaying = true;
+  }
+
+  void awaitDelayed() {
+    delayed.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  /** Returns once the far end has answered. */
+  void deliverLate() {
+    delivered.complete(null); answered.orTimeout(1, TimeUnit.MINUTES).join();
   }
 
   private void accept() {
@@ -57,7 +79,16 @@ final class Cable implements AutoCloseable {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[16 << 10];
       for (int read; (read = from.getInputStream().read(buffer)) >= 0 && !isCut.getAsBoolean(); ) {
-        to.getOutputStream().write(buffer, 0, read);
+        if (!isDelaying) {
+          to.getOutputStream().write(buffer, 0, read);
+        } else if (from.getPort() != port) {
+          delayed.complete(null);
+          delivered.join();
+          to.getOutputStream().write(buffer, 0, read);
+          answered.join();
+        } else if (delivered.isDone()) {
+          answered.complete(null);
+        }
       }
       while (isCut.getAsBoolean() && !listener.isClosed()) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));

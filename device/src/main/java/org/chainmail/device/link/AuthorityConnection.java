@@ -60,7 +60,7 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     long unique = (steps.wallMillis() << NUMBER_BITS) + ++lastNumber;
     Question question =
         new Question(
-            request.build().toBuilder().setRequest(lastNumber).setQuestion(unique), answer);
+            request.build().toBuilder().setRequest(lastNumber).setQuestion(unique).setTurn(0), answer);
     open.put(lastNumber, question);
     awaitReply();
     if (connector.isOnline()) {
@@ -147,9 +147,13 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     if (question == null) {
       throw new MalformedException("a reply answers no request");
     }
-    if (open.isEmpty()) {
-      close();
+    if (reply.hasTakeTurn()) {
+      question.request.setTurn(reply.getTakeTurn()).setEarlierTries(question.request.getEarlierTries() - 1);
+      open.put(reply.getRequest(), question);
+      send(question);
+      return;
     }
+    if (open.isEmpty()) { close(); }
     if (reply.hasRefused()) {
       question.answer.fail(reply.getRefused());
     } else {

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
@@ -16,30 +17,39 @@ import org.chainmail.wire.relay.DeviceFrame;
 
 /** Holds operators to their scopes, and tells the authority what they have had this node do. */
 record OperatorRequests(Cluster cluster, DirectoryCopy mirror, Executor slowWork) {
-  static Optional<String> whyForbidden(DeviceFrame frame, Certificate operator) {
+  private static final String UNCONFIRMED = "not confirmed: ";
+
+ static Optional<String> whyForbidden(DeviceFrame frame, Certificate operator) {
     boolean onlyReads = frame.hasClusterCommand() && parse(frame.getClusterCommand()).hasStatus();
     return (onlyReads ? Scope.AUDIT : Scope.CLUSTER).whyNotFor(operator);
   }
 
   CompletableFuture<byte[]> run(ByteString encoded, Certificate operator) {
     ClusterCommand command = parse(encoded);
-    CompletableFuture<byte[]> reply = cluster.command(encoded.toByteArray());
-    return command.hasStatus()
-        ? reply
-        : reply.thenApplyAsync(it -> noted(command, it, operator), slowWork);
+    if (command.hasStatus()) {
+      return cluster.command(encoded.toByteArray());
+    }
+    String words = TextFormat.printer().shortDebugString(command);
+    return CompletableFuture.supplyAsync(() -> mirror.beginAct(operator, "cluster", UNCONFIRMED + words), slowWork)
+        .thenCompose(
+            log ->
+                cluster
+                    .command(encoded.toByteArray())
+                    .whenCompleteAsync((reply, _) -> log.accept(toLog(words, reply)), slowWork));
   }
 
-  private byte[] noted(ClusterCommand command, byte[] reply, Certificate operator) {
+  private static Optional<String> toLog(String words, byte @Nullable [] reply) {
+    if (reply == null) {
+      return Optional.of(UNCONFIRMED + words);
+    }
     try {
       ClusterReply answer = ClusterReply.parseFrom(reply);
-      if (!answer.hasError() || answer.getUnconfirmed()) {
-        String words = TextFormat.printer().shortDebugString(command);
-        mirror.noteAct(operator, "cluster", answer.hasError() ? "not confirmed: " + words : words);
-      }
+      return answer.hasError()
+          ? Optional.of(UNCONFIRMED + words).filter(_ -> answer.getUnconfirmed())
+          : Optional.of(words);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
-    return reply;
   }
 
   /** The cluster itself says what is wrong with one that cannot be read. */

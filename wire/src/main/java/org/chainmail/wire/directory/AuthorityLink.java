@@ -156,8 +156,29 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
   /**
    * Fails with a {@link AuthorityRefusal}, or with a {@link Disconnect} if the outcome is unknown.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
+    CompletableFuture<AuthorityReply> reply = new CompletableFuture<>();
+    askInTurn(request.setTurn(0).build(), reply);
+    return reply;
+  }
+
+  private void askInTurn(AuthorityRequest request, CompletableFuture<AuthorityReply> last) {
+    var _ =
+        send(request.toBuilder())
+            .whenComplete(
+                (reply, failure) -> {
+                  if (failure != null) {
+                    last.completeExceptionally(failure);
+                  } else if (reply.hasTakeTurn()) {
+                    askInTurn(request.toBuilder().setTurn(reply.getTakeTurn()).build(), last);
+                  } else {
+                    last.complete(reply);
+                  }
+                });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<AuthorityReply> send(AuthorityRequest.Builder request) {
     int number = lastRequest.incrementAndGet();
     CompletableFuture<AuthorityReply> reply = new CompletableFuture<>();
     waiting.put(number, reply);

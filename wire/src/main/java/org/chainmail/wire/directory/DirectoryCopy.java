@@ -27,8 +27,13 @@ public interface DirectoryCopy {
   /** A connection of 0.4.0 that is no browser's has begun or ended. It holds the level down. */
   default void noteOldProgram(Certificate device, boolean connected) {}
 
-  /** For the authority's log, once a command has been carried out. Blocks for the disk. */
-  default void noteAct(Certificate operator, String action, String detail) {}
+  /**
+   * For the authority's log, before a command is run. Gives the means to say what to log of it in
+   * the end, if anything. Both block for the disk.
+   */
+  default Consumer<Optional<String>> beginAct(Certificate operator, String action, String detailAfterACrash) {
+    return _ -> {};
+  }
 
   /** An authentic word of a higher level, from another than the authority. Blocks for the disk. */
   default void overhearLevel(Revocation signed) {

@@ -196,12 +196,8 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   @Override
-  public void noteAct(Certificate operator, String action, String detail) {
-    acts.add(
-        ActChain.act(operator, System.currentTimeMillis())
-            .setAction(action)
-            .setDetail(Ascii.truncate(detail, ActChain.REPORTED_CHARS, "..."))
-            .build());
+  public Consumer<Optional<String>> beginAct(Certificate operator, String action, String detailAfterACrash) {
+    return acts.begin(ActChain.act(operator, System.currentTimeMillis()).setAction(action).build(), detailAfterACrash);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.chainmail.wire.directory;
 
+import java.util.UUID;
+import java.util.function.Consumer;
+import com.google.common.base.Ascii;
+import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,9 +27,11 @@ final class UnreportedActs {
   private static final Logger LOG = LoggerFactory.getLogger(UnreportedActs.class);
   private static final String PREFIX = "act-";
 
-  private final Path folder;
+  private record Kept(OperatorAct act, Path file) {}
+
+ private final Path folder;
   private final Function<AuthorityRequest.Builder, CompletableFuture<AuthorityReply>> authority;
-  private final Queue<OperatorAct> waiting = new ConcurrentLinkedQueue<>();
+  private final Queue<Kept> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean reporting = new AtomicBoolean();
 
   UnreportedActs(
@@ -37,7 +43,7 @@ final class UnreportedActs {
       for (Path file :
           files.filter(it -> it.getFileName().toString().startsWith(PREFIX)).sorted().toList()) {
         try {
-          waiting.add(OperatorAct.parseFrom(Files.readAllBytes(file)));
+          waiting.add(new Kept(OperatorAct.parseFrom(Files.readAllBytes(file)), file));
         } catch (InvalidProtocolBufferException _) {
           LOG.error("{} is damaged, so the log of operators' acts will lack it", file);
         }
@@ -45,15 +51,33 @@ final class UnreportedActs {
     }
   }
 
-  /** Blocks for the disk. */
-  void add(OperatorAct act) {
+  /** Stores it, for the next run to report unless this one says how it ended. */
+  Consumer<Optional<String>> begin(OperatorAct act, String detailAfterACrash) {
+    Path file = folder.resolve(PREFIX + act.getAtMs() + "-" + UUID.randomUUID());
+    store(detailed(act, detailAfterACrash), file);
+    return detail -> {
+      if (detail.isEmpty()) {
+        delete(file);
+        return;
+      }
+      OperatorAct ended = detailed(act, detail.get());
+      store(ended, file);
+      waiting.add(new Kept(ended, file));
+      report();
+    };
+  }
+
+  private static OperatorAct detailed(OperatorAct act, String detail) {
+    return act.toBuilder().setDetail(Ascii.truncate(detail, ActChain.REPORTED_CHARS, "...")).build();
+  }
+
+  private static void store(OperatorAct act, Path file) {
     try {
-      PrivateFiles.write(fileOf(act), act.toByteArray());
+      PrivateFiles.write(file, act.toByteArray());
     } catch (IOException e) {
       LOG.error("A restart would forget that {} ordered {}", act.getOperator(), act.getAction(), e);
     }
-    waiting.add(act);
-    report();
+    
   }
 
   /** Gives up at the first failure, until it is called again. */
@@ -61,29 +85,25 @@ final class UnreportedActs {
     if (waiting.isEmpty() || reporting.getAndSet(true)) {
       return;
     }
-    OperatorAct act = waiting.peek();
-    if (act == null) {
+    Kept next = waiting.peek(); if (next == null) {
       reporting.set(false);
       return;
     }
     var _ =
         authority
-            .apply(AuthorityRequest.newBuilder().setReportAct(act))
-            .thenRun(() -> forget(act))
+            .apply(AuthorityRequest.newBuilder().setReportAct(next.act))
+            .thenRun(() -> delete(waiting.remove().file))
             .whenComplete((_, _) -> reporting.set(false))
             .thenRun(this::report);
   }
 
-  private void forget(OperatorAct act) {
-    waiting.remove();
+  private static void delete(Path file) {
     try {
-      Files.deleteIfExists(fileOf(act));
+      Files.deleteIfExists(file);
     } catch (IOException _) {
       // It is reported again after a restart, and recorded once.
     }
   }
 
-  private Path fileOf(OperatorAct act) {
-    return folder.resolve(PREFIX + act.getAtMs() + "-" + Hash.digest(act.toByteArray()));
-  }
+  
 }

@@ -432,7 +432,8 @@ public final class Authority implements AutoCloseable {
           .setDepartment(member.department())
           .setLeft(member.left())
           .setMayHaveReturned(registrar.mayHaveReturned(member.user()))
-          .setService(member.isService()).setHasEnrolled(ledger.devices.hasEverEnrolled(member.user()))
+          .setService(member.isService())
+          .setHasEnrolled(ledger.devices.hasEverEnrolled(member.user()))
           .setKeeper(keeper.equals(Optional.of(member.user())))
           .setStaffNumber(ledger.numbers.of(member.user().name()))
           .addAllDevices(

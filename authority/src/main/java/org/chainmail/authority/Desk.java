@@ -1,14 +1,14 @@
 package org.chainmail.authority;
 
-import java.util.concurrent.locks.Lock;
-import com.google.common.util.concurrent.Striped;
 import com.google.common.base.Enums;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
@@ -24,11 +24,13 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Applicant;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Bindings;
 import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.ConfirmAdmin;
 import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.HandBack;
@@ -59,8 +61,8 @@ final class Desk {
   private final Copies copies;
   private final ActDesk acts;
   private final Powers powers;
- private final OrderTurns turns = new OrderTurns();
- private final Striped<Lock> attentionLocks = Striped.lock(256);
+  private final OrderTurns turns = new OrderTurns();
+  private final Striped<Lock> attentionLocks = Striped.lock(256);
   private final Supplier<List<HostAndPort>> advertised;
 
   Desk(
@@ -90,9 +92,11 @@ final class Desk {
     }
   }
 
-  private AuthorityReply.Builder answerInTurn(AuthorityRequest request, Caller caller, @Nullable Certificate peer)
+  private AuthorityReply.Builder answerInTurn(
+      AuthorityRequest request, Caller caller, @Nullable Certificate peer)
       throws IOException, InterruptedException {
-    AuthorityReply.Builder reply = AuthorityReply.newBuilder(); if (peer == null) {
+    AuthorityReply.Builder reply = AuthorityReply.newBuilder();
+    if (peer == null) {
       return answerGuest(request);
     }
     requireInGoodStanding(peer);
@@ -101,7 +105,10 @@ final class Desk {
       authority.hearsay().take(request, peer);
       fellows.passOn(request, peer);
     }
-    if (PagerDesk.serves(request, peer)) { return request.hasMute() || request.hasGoOffDuty() ? changeAttention(request, peer) : devices.pager.answer(request, peer.subject());
+    if (PagerDesk.serves(request, peer)) {
+      return request.hasMute() || request.hasGoOffDuty()
+          ? changeAttention(request, peer)
+          : devices.pager.answer(request, peer.subject());
     }
     if (DeviceDesk.serves(request, peer)) {
       return request.hasPushSubscription()
@@ -181,6 +188,7 @@ final class Desk {
         copies.awaitSettled();
         yield change(request, peer, () -> takeBack(request.getHandBack(), peer));
       }
+      case OWN_BINDINGS -> reply.setBindings(trade(request.getOwnBindings(), peer));
       case RECENT_REVOCATIONS ->
           reply.setSigned(authority.ledger().countersigner.recentRevocations());
       case COUNTERSIGN ->
@@ -212,7 +220,8 @@ final class Desk {
     };
   }
 
-  private AuthorityReply.Builder changeAttention(AuthorityRequest request, Certificate device) throws IOException {
+  private AuthorityReply.Builder changeAttention(AuthorityRequest request, Certificate device)
+      throws IOException {
     Lock own = attentionLocks.get(device.subject());
     own.lock();
     try {
@@ -246,6 +255,7 @@ final class Desk {
               || request.hasHandovers()
               || request.hasHandBack()
               || request.hasDirections()
+              || request.hasOwnBindings()
               || (request.getRevoke().hasCertificate()
                   && request.getRevoke().getSubject().equals(own));
     };
@@ -293,7 +303,10 @@ final class Desk {
       AuthorityRequest request, @Nullable Certificate peer, Change change) throws IOException {
     synchronized (authority.ledger()) {
       if (peer != null) {
-        requireInGoodStanding(peer); powers.require(request, peer); turns.take(request, peer); }
+        requireInGoodStanding(peer);
+        powers.require(request, peer);
+        turns.take(request, peer);
+      }
       if (!request.hasRevoke()) {
         refuseIfBehind(peer);
       }
@@ -358,6 +371,21 @@ final class Desk {
       authority.salvage().takeBranch(lost.getChangesList());
     }
     return AuthorityReply.newBuilder().setDone(true);
+  }
+
+  private Bindings trade(Bindings kept, Certificate device)
+      throws IOException, InterruptedException {
+    copies.awaitSettled();
+    synchronized (authority.ledger()) {
+      refuseIfBehind(device);
+      LoginBindings bindings = new LoginBindings(authority.ledger());
+      List<DirectoryChange.Builder> lost = bindings.lackingOf(kept);
+      if (!lost.isEmpty()) {
+        authority.ledger().commit(lost);
+        LOG.warn("Took back from {} a staff number or an account", device);
+      }
+      return bindings.of(device.subject());
+    }
   }
 
   private AuthorityReply.Builder enrolled(Certificate certificate) {

@@ -1,6 +1,5 @@
 package org.chainmail.authority;
 
-import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -59,7 +59,7 @@ final class DeviceRecords {
   private final Map<ByteString, ByteString> spareKeys = new ConcurrentHashMap<>();
   private final Multimap<UserId, Hash> spareKeysOf = ArrayListMultimap.create();
   private final Set<UserId> enrolled = ConcurrentHashMap.newKeySet();
- private final AtomicBoolean unsaved = new AtomicBoolean();
+  private final AtomicBoolean unsaved = new AtomicBoolean();
 
   DeviceRecords(Path folder) {
     this.file = folder.resolve(FILE_NAME);
@@ -73,8 +73,10 @@ final class DeviceRecords {
         spareKeys.putIfAbsent(Protos.bytes(certificate.claims().encryptionKey()), encoded);
         spareKeysOf.put(certificate.subject(), id);
       }
-      if (certificate.role() == Role.DEVICE) { enrolled.add(certificate.subject()); }
- records.put(id, new Known(certificate, change));
+      if (certificate.role() == Role.DEVICE) {
+        enrolled.add(certificate.subject());
+      }
+      records.put(id, new Known(certificate, change));
     }
     change.getRevocationsList().forEach(it -> onRevoked(Revocation.decode(it.toByteArray())));
     change.getRetiredList().forEach(it -> expose(Certificate.decode(it.toByteArray()).id()));
@@ -105,9 +107,11 @@ final class DeviceRecords {
     return records.containsKey(id);
   }
 
-  boolean hasEverEnrolled(UserId user) { return enrolled.contains(user); }
+  boolean hasEverEnrolled(UserId user) {
+    return enrolled.contains(user);
+  }
 
- DeviceRecord of(Certificate device) {
+  DeviceRecord of(Certificate device) {
     DeviceRecord.Builder record = DeviceRecord.newBuilder().setId(Protos.bytes(device.id()));
     Known known = records.get(device.id());
     if (known != null) {

@@ -1,18 +1,18 @@
 package org.chainmail.authority;
 
-import java.util.stream.Collectors;
-import org.chainmail.wire.authority.AuthorityRequest;
-import java.util.Map;
 import com.google.common.collect.Lists;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.HashMap;
-import java.io.IOException;
 import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.wire.authority.Order;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Order;
 
 /**
  * Keeps an order that its giver has abandoned from undoing a later one. An order counts only with a
@@ -43,7 +43,8 @@ final class OrderTurns {
       return Optional.of(
           people.isEmpty()
               ? new Matters(Set.of(WHOLE_LIST, ANY_PERSON), Set.of(WHOLE_LIST))
-              : new Matters(Sets.union(people, Set.of(WHOLE_LIST)), Sets.union(people, Set.of(ANY_PERSON))));
+              : new Matters(
+                  Sets.union(people, Set.of(WHOLE_LIST)), Sets.union(people, Set.of(ANY_PERSON))));
     }
   }
 
@@ -59,7 +60,8 @@ final class OrderTurns {
     }
     long turn = request.getTurn();
     if (turn > current
-        || matters.get().overtakenBy.stream().anyMatch(it -> turn < settledAt.getOrDefault(it, first))) {
+        || matters.get().overtakenBy.stream()
+            .anyMatch(it -> turn < settledAt.getOrDefault(it, first))) {
       throw new OutOfTurn(current);
     }
     current++;

@@ -127,7 +127,7 @@ final class Salvage {
       takeRevocations(lost);
       if (ledger.bytes() > before) {
         LOG.warn(
-            "Devices cannot hand back the rest of what came after the backup: enrolments, spare keys, staff numbers, service marks and ties to accounts. See 'If every copy was lost' in docs/identity.md");
+            "Devices cannot hand back the rest of what came after the backup: enrolments, spare keys and service marks. See 'If every copy was lost' in docs/identity.md");
       }
     }
   }

@@ -1,8 +1,5 @@
 package org.chainmail.authority;
 
-import java.util.stream.Collectors;
-import org.chainmail.wire.authority.PersonRecord;
-import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -11,14 +8,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Ruling;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,8 @@ public record StaffList(
     List<Person> posts,
     Set<UserId> gone,
     Map<String, Long> quotedLogins,
-    List<String> remarks, String doubtfulHeadings) {
+    List<String> remarks,
+    String doubtfulHeadings) {
 
   /** The department or the staff number is absent if the list has no such column. */
   public record Person(
@@ -98,7 +99,8 @@ public record StaffList(
         List.copyOf(posts),
         gone,
         sheet.quotedLogins(columns.user()),
-        remarks(sheet, departures, gone.size()), sheet.quotedHeadings(departures.doubtful()));
+        remarks(sheet, departures, gone.size()),
+        sheet.quotedHeadings(departures.doubtful()));
   }
 
   private static List<String> remarks(Sheet sheet, Departures departures, int gone) {
@@ -125,12 +127,15 @@ public record StaffList(
   /** Unnumbered, on a login that has had a device, so the row may be a namesake's. */
   public Set<UserId> possibleNamesakes(List<PersonRecord> directory) {
     Map<String, String> numbersOfUsed =
-        directory.stream().filter(it -> it.getHasEnrolled() && !it.getLeft()).collect(Collectors.toMap(PersonRecord::getUser, PersonRecord::getStaffNumber));
+        directory.stream()
+            .filter(it -> it.getHasEnrolled() && !it.getLeft())
+            .collect(Collectors.toMap(PersonRecord::getUser, PersonRecord::getStaffNumber));
     Set<UserId> possible = new LinkedHashSet<>();
     for (Person person : unnumbered()) {
       String bound = numbersOfUsed.get(person.user.name());
       // The authority itself refuses a row that would change the number.
-      if (bound != null && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
+      if (bound != null
+          && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
         possible.add(person.user);
       }
     }

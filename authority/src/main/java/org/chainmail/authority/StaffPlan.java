@@ -59,15 +59,17 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
       }
     }
     List<Step> steps = new ArrayList<>();
- Set<UserId> possibleNamesakes = list.possibleNamesakes(directory);
- List<UserId> uninvited = new ArrayList<>();
+    Set<UserId> possibleNamesakes = list.possibleNamesakes(directory);
+    List<UserId> uninvited = new ArrayList<>();
     for (StaffList.Person person : list.people()) {
       PersonRecord before =
           Objects.requireNonNullElse(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
       Set<Change> changes = changes(before, person);
-      if (possibleNamesakes.contains(person.user()) && changes.remove(Change.INVITED_AGAIN)) { uninvited.add(person.user()); }
- Order.Builder order = person.toOrder();
+      if (possibleNamesakes.contains(person.user()) && changes.remove(Change.INVITED_AGAIN)) {
+        uninvited.add(person.user());
+      }
+      Order.Builder order = person.toOrder();
       if (!Collections.disjoint(
           changes, Set.of(Change.JOINS, Change.RETURNS, Change.INVITED_AGAIN))) {
         order.setInvitationMs(invitations.toMillis());

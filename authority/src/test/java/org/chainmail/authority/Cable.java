@@ -1,8 +1,5 @@
 package org.chainmail.authority;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -11,7 +8,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -49,7 +48,8 @@ final class Cable implements AutoCloseable {
 
   /** Returns once the far end has answered. */
   void deliverLate() {
-    delivered.complete(null); answered.orTimeout(1, TimeUnit.MINUTES).join();
+    delivered.complete(null);
+    answered.orTimeout(1, TimeUnit.MINUTES).join();
   }
 
   private void accept() {

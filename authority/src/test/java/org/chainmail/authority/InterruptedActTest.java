@@ -1,22 +1,24 @@
 package org.chainmail.authority;
 
-import java.time.Duration;
-import org.chainmail.protocol.Role;
-import org.chainmail.wire.authority.OperatorAct;
-import org.chainmail.wire.directory.DirectoryMirror;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import org.chainmail.protocol.Certificate;
-import java.util.Optional;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.chainmail.wire.identity.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Role;
+import org.chainmail.wire.authority.OperatorAct;
+import org.chainmail.wire.directory.DirectoryMirror;
+import org.chainmail.wire.identity.Identity;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class InterruptedActTest {
   @Test
-  void aCommandThatItsNodeNeverSawTheEndOfIsLoggedAtTheNextStart(@TempDir Path folder) throws IOException {
+  void aCommandThatItsNodeNeverSawTheEndOfIsLoggedAtTheNextStart(@TempDir Path folder)
+      throws IOException {
     try (Hospital hospital = new Hospital(folder)) {
       Identity node = hospital.operator().newIdentity(Role.RELAY, "n1");
       Certificate olga = hospital.operatorIdentity.certificate();
@@ -25,7 +27,10 @@ class InterruptedActTest {
       var _ = crashed.beginAct(olga, "cluster", "not confirmed: drain");
       crashed.close();
 
-      hospital.mirror(node, _ -> {}).beginAct(olga, "cluster", "not confirmed: grow").accept(Optional.of("grow"));
+      hospital
+          .mirror(node, _ -> {})
+          .beginAct(olga, "cluster", "not confirmed: grow")
+          .accept(Optional.of("grow"));
 
       await()
           .atMost(Duration.ofMinutes(2))

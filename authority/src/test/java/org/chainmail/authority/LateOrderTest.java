@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,9 +37,11 @@ class LateOrderTest {
 
   @Test
   void aKeeperWhoseNamingWasGivenUpDoesNotReplaceALaterOne() throws Exception {
-    overtake(it -> it.nameKeeper(Optional.of(ADA), false), it -> it.nameKeeper(Optional.of(BEN), false));
+    overtake(
+        it -> it.nameKeeper(Optional.of(ADA), false), it -> it.nameKeeper(Optional.of(BEN), false));
 
-    assertThat(hospital.authority.directory().decrees().policy().orElseThrow().keeper()).contains(BEN);
+    assertThat(hospital.authority.directory().decrees().policy().orElseThrow().keeper())
+        .contains(BEN);
   }
 
   @Test
@@ -52,9 +55,15 @@ class LateOrderTest {
     try (Cable cable = new Cable(hospital.address.getPort(), () -> false);
         ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<Boolean> outcome;
-      try (AuthorityClient first = AuthorityClient.connect(hospital.operatorIdentity, List.of(cable.address()))) {
+      try (AuthorityClient first =
+          AuthorityClient.connect(hospital.operatorIdentity, List.of(cable.address()))) {
         cable.delay();
-        outcome = thread.submit(() -> { abandoned.giveTo(first); return true; });
+        outcome =
+            thread.submit(
+                () -> {
+                  abandoned.giveTo(first);
+                  return true;
+                });
         cable.awaitDelayed();
       }
       assertThatThrownBy(outcome::get).hasCauseInstanceOf(IOException.class);

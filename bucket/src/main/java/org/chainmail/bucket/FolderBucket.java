@@ -18,7 +18,6 @@ import org.chainmail.wire.identity.PrivateFiles;
  * @param keptFreeBytes what it leaves free, since a node may share the disk
  */
 record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
-  
 
   @Override
   public void put(String key, byte[] content) throws IOException {

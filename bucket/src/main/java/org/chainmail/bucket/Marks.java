@@ -22,9 +22,11 @@ record Marks(Bucket bucket) {
 
   record Mark(long beat, boolean inCharge) {}
 
-  static boolean isKeyOfOne(String key) { return key.startsWith(FOLDER); }
+  static boolean isKeyOfOne(String key) {
+    return key.startsWith(FOLDER);
+  }
 
- void put(Run run, Mark mark) throws IOException {
+  void put(Run run, Mark mark) throws IOException {
     bucket.put(run.key(), (mark.beat + (mark.inCharge ? " in charge\n" : "\n")).getBytes(UTF_8));
   }
 

@@ -55,8 +55,8 @@ abstract class BackupAction extends Action {
 
   abstract int run(StoredBackup backup) throws IOException;
 
- /** Before the bucket is opened, which may hang or fail. */
- void prepare() throws IOException {}
+  /** Before the bucket is opened, which may hang or fail. */
+  void prepare() throws IOException {}
 
   @Override
   public final Integer call() throws IOException {
@@ -69,8 +69,8 @@ abstract class BackupAction extends Action {
             : longest ? StoredBackup.Take.LONGEST : StoredBackup.Take.ONLY;
     long beforeMillis = before == null ? Long.MAX_VALUE : before.toEpochMilli();
     BucketAddress address = address();
- prepare();
- try (Bucket bucket = address.open()) {
+    prepare();
+    try (Bucket bucket = address.open()) {
       return run(new StoredBackup(bucket, new StoredBackup.Choice(beforeMillis, take)));
     }
   }

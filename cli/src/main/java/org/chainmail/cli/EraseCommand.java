@@ -1,9 +1,9 @@
 package org.chainmail.cli;
 
-import java.util.ArrayList;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;

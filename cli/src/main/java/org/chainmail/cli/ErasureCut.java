@@ -1,17 +1,17 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.client.content.Content;
-import java.util.OptionalLong;
-import org.chainmail.client.content.Patient;
-import java.util.stream.Collectors;
-import org.chainmail.client.content.Attachment;
-import java.util.Set;
 import java.util.List;
-import org.chainmail.client.content.Corrections;
-import org.chainmail.protocol.Hash;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Corrections;
+import org.chainmail.client.content.Patient;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 
 /**
  * Where an order to erase may end. A correction from a device that had missed another version takes
@@ -55,7 +55,8 @@ final class ErasureCut {
     }
   }
 
-  private static Corrections from(long index, List<ConversationId> parts, List<Message> corrections) {
+  private static Corrections from(
+      long index, List<ConversationId> parts, List<Message> corrections) {
     Corrections known = new Corrections(parts, _ -> Optional.empty());
     corrections.stream().filter(it -> it.index() >= index).forEach(known::add);
     return known;

@@ -1,15 +1,15 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.UserId;
 import com.google.common.base.Joiner;
-import java.util.Collection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.chainmail.authority.StaffList;
 import org.chainmail.frames.directory.Invitation;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.directory.JudgedOrders;
@@ -67,10 +67,12 @@ final class InvitationOptions {
 
   StaffList read(Path list, Consumer<String> operator) throws IOException {
     StaffList read = StaffList.read(list, sheet.format(), nameColumn, numberColumn);
-    if (!withoutNumbers) { read.requireNumbers(); }
- read.requireKnownColumns();
- read.remarks().forEach(operator);
-    
+    if (!withoutNumbers) {
+      read.requireNumbers();
+    }
+    read.requireKnownColumns();
+    read.remarks().forEach(operator);
+
     List<StaffList.Person> unnumbered = read.unnumbered();
     if (!unnumbered.isEmpty()) {
       operator.accept(

@@ -1,9 +1,9 @@
 package org.chainmail.cli;
 
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.chainmail.authority.StaffList;
 import org.chainmail.authority.StaffNumbers;
 import org.chainmail.frames.directory.Invitation;
@@ -115,9 +115,14 @@ final class InviteCommand extends AuthorityAction {
       throw misuse("Give either USER, with any options about that one person, or --csv.");
     }
     StaffList list = options.read(staff, this::tell);
-    Set<UserId> uninvited = list.unnumbered().isEmpty() ? Set.of() : list.possibleNamesakes(authority.people());
+    Set<UserId> uninvited =
+        list.unnumbered().isEmpty() ? Set.of() : list.possibleNamesakes(authority.people());
     InvitationOptions.tellOfUninvited(uninvited, this::tell);
-    List<Order> orders = list.people().stream().filter(person -> !uninvited.contains(person.user())).map(person -> inviting(person.toOrder())).toList();
+    List<Order> orders =
+        list.people().stream()
+            .filter(person -> !uninvited.contains(person.user()))
+            .map(person -> inviting(person.toOrder()))
+            .toList();
     JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());
     tell("Inviting %d, by the column '%s'.".formatted(orders.size(), list.userHeading()));

@@ -50,9 +50,12 @@ final class RestoreCommand extends BackupAction {
       NodeRestore.reserve(NodeConfig.load(nodeFile).data());
     } else if (authority == null) {
       List<Server> stopped =
-          dir.open().servers().stream().filter(it -> it.isLocal() && it.kind() != Server.Kind.WITNESS && !it.isUp()).toList();
+          dir.open().servers().stream()
+              .filter(it -> it.isLocal() && it.kind() != Server.Kind.WITNESS && !it.isUp())
+              .toList();
       if (stopped.isEmpty()) {
-        throw new CommandFailure("Nothing was restored, because every node and authority here is running. Stop those that are to be restored, and move their data away.");
+        throw new CommandFailure(
+            "Nothing was restored, because every node and authority here is running. Stop those that are to be restored, and move their data away.");
       }
       for (Server server : stopped) {
         if (server.kind() != Server.Kind.AUTHORITY) {
@@ -179,7 +182,7 @@ final class RestoreCommand extends BackupAction {
     }
     if (Groups.node(backup.map(), name).isEmpty()) {
       NodeRestore.release(config.data());
- tell("The backup knows no node %1$s. Start it, and 'cluster add %1$s'.".formatted(name));
+      tell("The backup knows no node %1$s. Start it, and 'cluster add %1$s'.".formatted(name));
       return;
     }
     try (NodeRestore restore = new NodeRestore(backup, name, config.data())) {

@@ -59,7 +59,7 @@ final class SyncCommand extends AuthorityAction {
     List<PersonRecord> directory = authority.people();
     StaffPlan plan = StaffPlan.of(directory, list, kept, options.lifetime());
     tellWhoStaysThoughGone(directory, list);
- InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
+    InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
     plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
     if (plan.steps().isEmpty()) {
       if (apply) {

@@ -1,7 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.protocol.UserId;
-import org.chainmail.protocol.Certificate;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.util.List;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -21,8 +21,9 @@ class SecondRestoreIT {
       await()
           .atMost(Typed.PATIENCE)
           .untilAsserted(() -> ward.onCluster("cluster", "verify-backup").succeeds());
-      assertThat(ward.onCluster("cluster", "restore").exitsWith(Exit.ERROR).err()).contains("Nothing was restored");
- ward.onCluster("down").succeeds();
+      assertThat(ward.onCluster("cluster", "restore").exitsWith(Exit.ERROR).err())
+          .contains("Nothing was restored");
+      ward.onCluster("down").succeeds();
       Path data = ward.dir().resolve("n1/data");
       Files.move(data, folder.resolve("lost"));
       Path unmounted = Files.move(folder.resolve("backup"), folder.resolve("unmounted"));

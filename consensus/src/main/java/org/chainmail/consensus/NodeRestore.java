@@ -42,9 +42,10 @@ public final class NodeRestore implements AutoCloseable {
   public static void reserve(Path data) throws IOException {
     Disk.createFolder(data);
     if (!Files.exists(data.resolve(MapFile.NAME))) {
-        try (var _ = DataLock.take(data)) {
-          PrivateFiles.write(data.resolve(UNFINISHED), new byte[0]);
-        } }
+      try (var _ = DataLock.take(data)) {
+        PrivateFiles.write(data.resolve(UNFINISHED), new byte[0]);
+      }
+    }
   }
 
   /** For a node of which the backup has nothing. */

@@ -23,6 +23,7 @@ import org.chainmail.device.directory.ArchiveLookups;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.KeptBindings;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.LevelWatch;
 import org.chainmail.device.directory.LostRevocations;
@@ -133,6 +134,7 @@ final class DeviceParts {
     revocations.onLearned(new VoidedMarks(this)::onRevocations);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     decrees.onLost(() -> lostRevocations.get().onDecreesLost());
+    nodes.onBoundAt(new KeptBindings(steps, store, this::askAuthority)::onBoundAt);
     revocationWatch =
         new RevocationWatch(
             steps,

@@ -60,7 +60,8 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     long unique = (steps.wallMillis() << NUMBER_BITS) + ++lastNumber;
     Question question =
         new Question(
-            request.build().toBuilder().setRequest(lastNumber).setQuestion(unique).setTurn(0), answer);
+            request.build().toBuilder().setRequest(lastNumber).setQuestion(unique).setTurn(0),
+            answer);
     open.put(lastNumber, question);
     awaitReply();
     if (connector.isOnline()) {
@@ -148,12 +149,17 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
       throw new MalformedException("a reply answers no request");
     }
     if (reply.hasTakeTurn()) {
-      question.request.setTurn(reply.getTakeTurn()).setEarlierTries(question.request.getEarlierTries() - 1);
+      question
+          .request
+          .setTurn(reply.getTakeTurn())
+          .setEarlierTries(question.request.getEarlierTries() - 1);
       open.put(reply.getRequest(), question);
       send(question);
       return;
     }
-    if (open.isEmpty()) { close(); }
+    if (open.isEmpty()) {
+      close();
+    }
     if (reply.hasRefused()) {
       question.answer.fail(reply.getRefused());
     } else {

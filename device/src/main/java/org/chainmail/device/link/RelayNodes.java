@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.chainmail.client.ChainmailException;
@@ -40,6 +41,7 @@ public final class RelayNodes {
   private final List<HostAndPort> enrolled;
   private final DeviceStore store;
   private List<HostAndPort> directed = List.of();
+  private LongConsumer onBoundAt = _ -> {};
   private Welcome cluster = Welcome.getDefaultInstance();
   private String nearestZone = "";
 
@@ -76,7 +78,8 @@ public final class RelayNodes {
   /** Gives whether the cluster has changed. */
   public boolean learn(Welcome welcome) {
     requireSound(welcome);
-    Welcome common = welcome.toBuilder().clearSpares().build();
+    onBoundAt.accept(welcome.getBoundAt());
+    Welcome common = welcome.toBuilder().clearSpares().clearBoundAt().build();
     if (common.equals(cluster)) {
       return false;
     }
@@ -84,6 +87,11 @@ public final class RelayNodes {
     cluster = common;
     store.putNote(NOTE, common.toByteArray());
     return changed;
+  }
+
+  /** Hears when each node says that the user's login was last bound to a number or an account. */
+  public void onBoundAt(LongConsumer listener) {
+    onBoundAt = listener;
   }
 
   private static Welcome withoutAdvice(Welcome welcome) {

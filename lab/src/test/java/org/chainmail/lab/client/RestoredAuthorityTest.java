@@ -28,6 +28,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.frames.Protos;
@@ -39,6 +40,7 @@ import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -263,14 +265,16 @@ class RestoredAuthorityTest {
 
   @Test
   @KnownIssue(failsAt = "the number that tells her from a namesake")
-  void aStaffNumberThatWasBoundAfterTheBackupStaysBound() throws IOException {
+  void aStaffNumberStaysBoundThoughNoDeviceOfHersHadHeardOfIt() throws IOException {
     Device ada = hospital.device("ada");
+    ada.suspend();
     byte[] backup = Files.readAllBytes(file());
     Order binds = Order.newBuilder().setUser(ada.user().name()).setStaffNumber("17").build();
     hospital.order(authority -> authority.draft(List.of(binds)).apply());
     assertThat(staffNumberOf(ada.user())).isEqualTo("17");
 
     restore(backup);
+    ada.resume();
     eventually(ada::isOnline);
 
     assertThat(staffNumberOf(ada.user()))
@@ -279,9 +283,10 @@ class RestoredAuthorityTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "a namesake's sign-in")
-  void aLoginThatWasTiedToAnAccountAfterTheBackupStaysTied() throws Exception {
-    Device ada = hospital.device("ada");
+  void aLoginStaysTiedToTheAccountAndTheNumberThatItGotAfterTheBackup() throws Exception {
+    Bound store = new Bound();
+    Device ada = hospital.open(hospital.enrol("ada"), store);
+    ada.suspend();
     try (TrustingProvider provider = new TrustingProvider(hospital.cluster())) {
       Server authority = hospital.cluster().authorityServer();
       authority.kill();
@@ -291,13 +296,30 @@ class RestoredAuthorityTest {
       provider.signIn(ada.user(), "her own");
       assertThatThrownBy(() -> provider.signIn(ada.user(), "a namesake's"))
           .hasMessageContaining("another account");
+      Order binds = Order.newBuilder().setUser(ada.user().name()).setStaffNumber("17").build();
+      hospital.order(it -> it.draft(List.of(binds)).apply());
+      ada.resume();
+      eventually(() -> store.hasKept);
 
       restore(backup);
-      eventually(ada::isOnline);
+      eventually(() -> staffNumberOf(ada.user()).equals("17"));
 
       Throwable refusal = catchThrowable(() -> provider.signIn(ada.user(), "a namesake's"));
       assertThat(refusal).as("a namesake's sign-in").isNotNull();
       assertThat(refusal).hasMessageContaining("another account");
+    }
+  }
+
+  /** Notices when a device has stored what binds its user's login. */
+  private static final class Bound extends MemoryStore {
+    volatile boolean hasKept;
+
+    @Override
+    public void putNote(String name, byte @Nullable [] value) {
+      super.putNote(name, value);
+      if (name.equals("bindings")) {
+        hasKept = true;
+      }
     }
   }
 

@@ -159,7 +159,7 @@ public final class Gateway implements Gate {
     spares.makeRoom();
     admitted.increment();
     mirror.noteUse(peer);
-    connection.write(welcome());
+    connection.write(addressed(welcome(), session));
     return session;
   }
 
@@ -465,7 +465,17 @@ public final class Gateway implements Gate {
   public void onMapChange() {
     closedShards = findClosedShards();
     RelayFrame welcome = welcome();
-    loops.forEachSession(session -> session.send(welcome));
+    loops.forEachSession(session -> session.send(addressed(welcome, session)));
+  }
+
+  private RelayFrame addressed(RelayFrame welcome, Session session) {
+    long boundAt =
+        level().isBelow(Level.THREE) ? 0 : mirror.directory().boundAt(session.peer().subject());
+    return boundAt == 0
+        ? welcome
+        : welcome.toBuilder()
+            .setWelcome(welcome.getWelcome().toBuilder().setBoundAt(boundAt))
+            .build();
   }
 
   private RelayFrame welcome() {

@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
@@ -14,12 +13,13 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.Scope;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.jspecify.annotations.Nullable;
 
 /** Holds operators to their scopes, and tells the authority what they have had this node do. */
 record OperatorRequests(Cluster cluster, DirectoryCopy mirror, Executor slowWork) {
   private static final String UNCONFIRMED = "not confirmed: ";
 
- static Optional<String> whyForbidden(DeviceFrame frame, Certificate operator) {
+  static Optional<String> whyForbidden(DeviceFrame frame, Certificate operator) {
     boolean onlyReads = frame.hasClusterCommand() && parse(frame.getClusterCommand()).hasStatus();
     return (onlyReads ? Scope.AUDIT : Scope.CLUSTER).whyNotFor(operator);
   }
@@ -30,7 +30,8 @@ record OperatorRequests(Cluster cluster, DirectoryCopy mirror, Executor slowWork
       return cluster.command(encoded.toByteArray());
     }
     String words = TextFormat.printer().shortDebugString(command);
-    return CompletableFuture.supplyAsync(() -> mirror.beginAct(operator, "cluster", UNCONFIRMED + words), slowWork)
+    return CompletableFuture.supplyAsync(
+            () -> mirror.beginAct(operator, "cluster", UNCONFIRMED + words), slowWork)
         .thenCompose(
             log ->
                 cluster

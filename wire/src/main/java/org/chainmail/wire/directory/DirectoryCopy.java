@@ -31,7 +31,8 @@ public interface DirectoryCopy {
    * For the authority's log, before a command is run. Gives the means to say what to log of it in
    * the end, if anything. Both block for the disk.
    */
-  default Consumer<Optional<String>> beginAct(Certificate operator, String action, String detailAfterACrash) {
+  default Consumer<Optional<String>> beginAct(
+      Certificate operator, String action, String detailAfterACrash) {
     return _ -> {};
   }
 

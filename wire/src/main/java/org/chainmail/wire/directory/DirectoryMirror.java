@@ -1,6 +1,5 @@
 package org.chainmail.wire.directory;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -196,8 +195,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   @Override
-  public Consumer<Optional<String>> beginAct(Certificate operator, String action, String detailAfterACrash) {
-    return acts.begin(ActChain.act(operator, System.currentTimeMillis()).setAction(action).build(), detailAfterACrash);
+  public Consumer<Optional<String>> beginAct(
+      Certificate operator, String action, String detailAfterACrash) {
+    return acts.begin(
+        ActChain.act(operator, System.currentTimeMillis()).setAction(action).build(),
+        detailAfterACrash);
   }
 
   @Override

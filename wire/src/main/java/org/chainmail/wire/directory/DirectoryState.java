@@ -56,6 +56,7 @@ public final class DirectoryState {
   private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private final Set<Hash> handedBack = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> boundAt = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
   private volatile Set<Hash> retiredIds = ConcurrentHashMap.newKeySet();
   private List<byte[]> revocations = new ArrayList<>();
@@ -346,8 +347,19 @@ public final class DirectoryState {
     return found.build();
   }
 
+  /** The serial of the last change that bound a login to a staff number or an account, or 0. */
+  public long boundAt(UserId user) {
+    return boundAt.getOrDefault(user.name(), 0L);
+  }
+
   /** Returns the revocations that the change made. */
   public List<Revocation> apply(DirectoryChange change) {
+    change
+        .getStaffNumbersList()
+        .forEach(it -> boundAt.merge(it.getUser(), change.getSerial(), Math::max));
+    change
+        .getAccountsList()
+        .forEach(it -> boundAt.merge(it.getUser(), change.getSerial(), Math::max));
     change.getListingsList().forEach(staff::list);
     change.getCertificatesList().forEach(this::add);
     if (change.getLeft()) {

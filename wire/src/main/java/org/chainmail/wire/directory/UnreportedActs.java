@@ -1,20 +1,19 @@
 package org.chainmail.wire.directory;
 
-import java.util.UUID;
-import java.util.function.Consumer;
 import com.google.common.base.Ascii;
-import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.OperatorAct;
@@ -29,7 +28,7 @@ final class UnreportedActs {
 
   private record Kept(OperatorAct act, Path file) {}
 
- private final Path folder;
+  private final Path folder;
   private final Function<AuthorityRequest.Builder, CompletableFuture<AuthorityReply>> authority;
   private final Queue<Kept> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean reporting = new AtomicBoolean();
@@ -68,7 +67,9 @@ final class UnreportedActs {
   }
 
   private static OperatorAct detailed(OperatorAct act, String detail) {
-    return act.toBuilder().setDetail(Ascii.truncate(detail, ActChain.REPORTED_CHARS, "...")).build();
+    return act.toBuilder()
+        .setDetail(Ascii.truncate(detail, ActChain.REPORTED_CHARS, "..."))
+        .build();
   }
 
   private static void store(OperatorAct act, Path file) {
@@ -77,7 +78,6 @@ final class UnreportedActs {
     } catch (IOException e) {
       LOG.error("A restart would forget that {} ordered {}", act.getOperator(), act.getAction(), e);
     }
-    
   }
 
   /** Gives up at the first failure, until it is called again. */
@@ -85,7 +85,8 @@ final class UnreportedActs {
     if (waiting.isEmpty() || reporting.getAndSet(true)) {
       return;
     }
-    Kept next = waiting.peek(); if (next == null) {
+    Kept next = waiting.peek();
+    if (next == null) {
       reporting.set(false);
       return;
     }
@@ -104,6 +105,4 @@ final class UnreportedActs {
       // It is reported again after a restart, and recorded once.
     }
   }
-
-  
 }

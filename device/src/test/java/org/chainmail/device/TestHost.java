@@ -78,6 +78,10 @@ public final class TestHost implements Host {
 
   @Override
   public void report(String what, Throwable cause) {
+    // Otherwise a test's own assertion inside a step could not fail it.
+    if (cause instanceof AssertionError failed && what.equals("The device has stopped")) {
+      throw failed;
+    }
     reported.add(cause);
   }
 }

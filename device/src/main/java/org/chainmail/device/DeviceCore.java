@@ -470,6 +470,10 @@ public final class DeviceCore {
     return new TeamCalls(this, parts);
   }
 
+  public WaitingCalls waitingCalls() {
+    return waitingCalls;
+  }
+
   public Optional<byte[]> note(String name) {
     return Optional.ofNullable(parts.store.note(APPLICATION_NOTES + name));
   }

@@ -24,7 +24,7 @@ import org.chainmail.protocol.UserId;
  * Calls to roles whose conversations have yet to be found or founded. They are stored like sends,
  * and whichever process runs next takes them to the outbox.
  */
-final class WaitingCalls {
+public final class WaitingCalls {
   static final Duration LIFE = SendOptions.DEFAULT.expiry();
   static final String TOO_LATE = "there was no connection in time";
 
@@ -115,14 +115,26 @@ final class WaitingCalls {
     if (stored().contains(call)) {
       remove(call);
       device.teamCalls().onFailed(call.team, call.role, why);
-      String text = "Your call to “%s” was NOT SENT: %s.".formatted(call.name, why);
       parts.listeners.notice(
           new Notice(
               noticeOf(call.send),
               Notice.Kind.UNSENT,
-              Legible.line(text),
+              notSent(call, why),
               parts.steps.wallMillis()));
     }
+  }
+
+  public void cancelAll() {
+    stored().forEach(call -> fail(call, "it was cancelled"));
+  }
+
+  /** What to tell the user if the store goes no further, as when a shared PC locks. */
+  public List<String> asNotSent(String why) {
+    return stored().stream().map(call -> notSent(call, why)).toList();
+  }
+
+  private static String notSent(Call call, String why) {
+    return Legible.line("Your call to “%s” was NOT SENT: %s.".formatted(call.name, why));
   }
 
   static String noticeOf(SendId send) {

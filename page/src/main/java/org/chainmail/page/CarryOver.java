@@ -57,13 +57,12 @@ final class CarryOver {
   }
 
   private Leftovers leftovers() {
-    List<String> notices =
-        Stream.concat(
-                Notices.in(store).stream()
-                    .filter(notice -> notice.kind() == Notice.Kind.UNSENT)
-                    .map(Notice::text),
-                store.openSends().stream().flatMap(send -> asDoubtfulChange(send).stream()))
-            .toList();
+    List<String> notices = new ArrayList<>();
+    Notices.in(store).stream()
+        .filter(notice -> notice.kind() == Notice.Kind.UNSENT)
+        .forEach(notice -> notices.add(notice.text()));
+    store.openSends().forEach(send -> asDoubtfulChange(send).ifPresent(notices::add));
+    notices.addAll(session.device().waitingCalls().asNotSent("this computer locked first"));
     List<Draft> drafts = unfinished.drafts();
     List<WaitingMessage> messages = new ArrayList<>(unfinished.messages());
     store.openSends().forEach(send -> asWaiting(send).ifPresent(messages::add));

@@ -3,6 +3,7 @@ package org.chainmail.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.client.Notice;
@@ -13,6 +14,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
+import org.chainmail.client.content.Content;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +77,38 @@ class CarryOverTest extends WritingTest {
             assertThat(device.notices())
                 .singleElement()
                 .matches(it -> it.text().contains("(remove nurse) may NOT have been made")));
+  }
+
+  @Test
+  void aFirstTeamCallThatWasWaitingAtALockIsNotForgotten() {
+    callATeamWhileCutOff();
+    assertThat(left.unsent()).isOne();
+
+    signIn();
+
+    assertTheCallIsReportedUnsent("locked");
+  }
+
+  @Test
+  void signingOutEndsATeamCallThatWasWaiting() {
+    callATeamWhileCutOff();
+
+    nurse.inStep((_, page) -> page.cancelUnsent(store));
+
+    assertTheCallIsReportedUnsent("cancelled");
+  }
+
+  private void callATeamWhileCutOff() {
+    nurse.cutOff();
+    Map<UserId, String> roles = Map.of(new UserId("@cardiology"), "Cardiology");
+    nurse.inStep(
+        (device, _) -> device.teamCalls().start(device.newSendId(), roles, Content.of("Arrest")));
+  }
+
+  private void assertTheCallIsReportedUnsent(String why) {
+    List<Notice> notices = new ArrayList<>();
+    nurse.inStep((device, _) -> notices.addAll(device.notices()));
+    assertThat(notices).singleElement().extracting(Notice::text).asString().contains("“Cardiology” was NOT SENT", why);
   }
 
   @Test

@@ -1,6 +1,6 @@
 /** @import { Writing } from "./draft.js" */
 import * as api from "./api.js";
-import { Draft, draftsIn, isBlank, patientOf } from "./draft.js";
+import { Draft, draftsIn, isBlank, patientIn, patientOf } from "./draft.js";
 import { redraw, state } from "./state.js";
 import { newestPart } from "./wards.js";
 
@@ -74,9 +74,8 @@ export class Composer {
 
   /** @param {Draft} draft */
   turnTo(draft) {
-    const { sent, aside, under } = draft.writing;
-    // Any change fixes its patient, which a draft that release 0.5.0 kept has yet to do.
-    if (sent || aside || (under === undefined && !isBlank(draft.writing))) draft.change({ sent: undefined, problem: undefined, aside: undefined });
+    const { sent, aside } = draft.writing;
+    if (sent || aside) draft.change({ sent: undefined, problem: undefined, aside: undefined });
     if (isCorrection(draft)) this.#correction = draft;
     else [this.#message, this.#correction] = [draft, undefined];
     redraw();
@@ -134,8 +133,9 @@ export class Composer {
 
   stopCiting() {
     const { draft } = this;
+    const { cites, under } = draft.writing;
     if (isCorrection(draft)) draft.discard();
-    else if (draft.writing.cites) draft.change({ cites: undefined });
+    else if (cites) draft.change({ cites: undefined, under: patientIn(cites) ?? under });
   }
 }
 

@@ -25,7 +25,7 @@ const SLOW_MS = 200;
  * @property {Cited} [cites]
  * @property {Person[]} [mentions] Those chosen from the list, some of whom may have been deleted again.
  * @property {Patient | null} [patient] The user's own choice, which for a correction may be nobody.
- * @property {Patient | null} [under] The conversation's patient when it was begun, or null if it had none.
+ * @property {Patient | null} [under] The patient under whom it was written: the conversation's then, or that of a cancelled reply. Null if none.
  * @property {Pick<Latest, "text" | "urgent"> & Partial<Latest>} [original] What a correction began as.
  * @property {boolean} [dropsFile] Whether a correction withdraws the original's file.
  * @property {boolean} [aside] Whether the user turned from it, so that only they bring it back.
@@ -223,6 +223,8 @@ export class Draft {
     this.writing = { ...blank(), ...JSON.parse(contents || "{}") };
     // An earlier release cited only within the draft's own part.
     if (this.writing.cites) this.writing.cites.conversation ??= this.conversation;
+    // Nor did it note its patient, who need not be the conversation's now.
+    if (this.writing.under === undefined && !isBlank(this.writing)) this.writing = { ...this.writing, under: null };
     // What an earlier release kept has no id, and is kept again with one.
     if (!this.isKept) this.save();
   }

@@ -31,8 +31,8 @@ export function patientCautions(open) {
     return html`<p class="extra caution" role="alert">
       ${
         patient
-          ? html`<span>This conversation is no longer about <bdi>${patient.name}</bdi>, but your message still is.</span>`
-          : html`<span>This conversation has been given a patient since you began. Your message names nobody.</span>`
+          ? html`<span>This conversation is not about <bdi>${patient.name}</bdi> now, but your message still is.</span>`
+          : html`<span>This conversation now has a patient, but your message names nobody.</span>`
       }
       <button type="button" class="link" @click=${() => draft.change({ under: now ?? null })}>
         ${now ? html`Change it to <bdi>${now.name}</bdi>` : "Remove the patient"}

@@ -26,7 +26,7 @@ class AsShownTest extends WardTest {
 
     tagWard(JOHN);
 
-    assertThat(tab.find(".composer .caution")).containsText("no longer about Jane Doe");
+    assertThat(tab.find(".composer .caution")).containsText("not about Jane Doe now");
     tab.press("Send");
     assertThat(tab.saved("6.8").locator(".patient")).containsText("Jane Doe");
     tab.search("potassium");
@@ -36,6 +36,21 @@ class AsShownTest extends WardTest {
     tab.actOn("6.8", "Reply");
     tab.send("Repeat it");
     assertThat(tab.saved("Repeat it").locator(".patient")).containsText("Jane Doe");
+  }
+
+  @Test
+  void aReplyThatIsCancelledKeepsThePatientOfItsWords() {
+    tab.open("Triage");
+    tagWard(JANE);
+    oscar.say(ward, Content.of("Insulin?").about(JOHN));
+    tab.actOn("Insulin?", "Reply");
+    tab.composer().fill("Give 6 units");
+
+    tab.composer().press("Escape");
+
+    assertThat(tab.find(".composer .caution")).containsText("John Roe");
+    tab.press("Send");
+    assertThat(tab.saved("6 units").locator(".patient")).containsText("John Roe");
   }
 
   @Test

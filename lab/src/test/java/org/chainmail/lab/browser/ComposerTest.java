@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.microsoft.playwright.Locator;
 import java.io.IOException;
+import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.chainmail.client.content.Patient;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,27 @@ class ComposerTest extends WardTest {
 
   @Test
   void aDraftOfReleaseTwoCanBeSent() throws IOException {
+    Tab upgraded = withADraftOfReleaseTwo();
+    upgraded.press("Send");
+
+    assertThat(upgraded.saved("Bed 4")).containsText("Urgent");
+    assertThat(upgraded.find(".aside")).hasCount(0);
+  }
+
+  @Test
+  void aDraftOfAnEarlierReleaseDoesNotTakeTodaysPatient() throws IOException {
+    nadia.device().conversation(ward).tag(Optional.of(new Patient("John Roe", "9922"))).settled().join();
+
+    Tab upgraded = withADraftOfReleaseTwo();
+
+    assertThat(upgraded.find(".composer .caution")).containsText("names nobody");
+    assertThat(upgraded.find(".composer .about")).hasCount(0);
+    upgraded.press("Change it to John Roe");
+    upgraded.press("Send");
+    assertThat(upgraded.saved("Bed 4").locator(".patient")).containsText("John Roe");
+  }
+
+  private Tab withADraftOfReleaseTwo() throws IOException {
     byte[] kept =
         "{\"message\":{\"text\":\"Bed 4\",\"urgent\":true,\"strict\":false,\"files\":[]}}"
             .getBytes(StandardCharsets.UTF_8);
@@ -170,11 +193,10 @@ class ComposerTest extends WardTest {
     nadia.device().putNote("app/drafts", note.toBytes()).join();
     nadia.restart(UnaryOperator.identity());
 
-    Tab upgraded = browse(nadia).open("Triage");
-    upgraded.press("Send");
-
-    assertThat(upgraded.saved("Bed 4")).containsText("Urgent");
-    assertThat(upgraded.find(".aside")).hasCount(0);
+    Tab upgraded = browse(nadia);
+    upgraded.find(".line:has-text('Triage')").click();
+    assertThat(upgraded.composer()).hasValue("Bed 4");
+    return upgraded;
   }
 
   @Test

@@ -9,12 +9,12 @@ import java.util.Map;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
-import org.chainmail.client.content.Content;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,7 +108,11 @@ class CarryOverTest extends WritingTest {
   private void assertTheCallIsReportedUnsent(String why) {
     List<Notice> notices = new ArrayList<>();
     nurse.inStep((device, _) -> notices.addAll(device.notices()));
-    assertThat(notices).singleElement().extracting(Notice::text).asString().contains("“Cardiology” was NOT SENT", why);
+    assertThat(notices)
+        .singleElement()
+        .extracting(Notice::text)
+        .asString()
+        .contains("“Cardiology” was NOT SENT", why);
   }
 
   @Test

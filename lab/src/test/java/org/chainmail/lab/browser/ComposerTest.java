@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.microsoft.playwright.Locator;
 import java.io.IOException;
-import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.chainmail.client.content.Patient;
@@ -173,7 +173,12 @@ class ComposerTest extends WardTest {
 
   @Test
   void aDraftOfAnEarlierReleaseDoesNotTakeTodaysPatient() throws IOException {
-    nadia.device().conversation(ward).tag(Optional.of(new Patient("John Roe", "9922"))).settled().join();
+    nadia
+        .device()
+        .conversation(ward)
+        .tag(Optional.of(new Patient("John Roe", "9922")))
+        .settled()
+        .join();
 
     Tab upgraded = withADraftOfReleaseTwo();
 

@@ -23,6 +23,6 @@ So it says that the fate is unknown, and that the author should look and write i
 **A copied folder that meets an erased message** is not of this kind. A hash of the send's id in the entry's header would decide it. That changes the format of every entry, and was not attempted.
 Commit 8f5a9891 tried another way, which passed the test: the nonce followed from a secret of the device and from all that was sealed, so the copy could seal its send again and compare hashes.
 It was undone. Whoever had the sender's unlocked device could then confirm a guess at her erased message, and clinical messages are short. That weakened erasure for everyone, to spare a copied folder an honest "unknown".
-Storing a nonce with the send was rejected too: two copies that dated it differently would use it twice. Left to try: a random secret for each send, deleted with it.
+Storing a nonce with the send was rejected too: two copies that dated it differently would use it twice. It is now mended by a random secret for each send, deleted with it. The nonce follows from that and from all that is sealed, at the cost of one HMAC. A send that 0.5.0 queued has no secret, and stays unknown.
 
-**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told. The copied folder's test is expected to fail.
+**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told.  The second also has the copied folder.

@@ -16,7 +16,7 @@
 
 The count is bound to the file's identity, so a copy that was taken while the device ran is treated as a copy, as before. An earlier release ignores the table and the file.
 
-**Limit.** If the power fails within a second of a commit, damage to that commit passes for a torn write.
+**Later.** If the power failed within a second of a commit, damage to that commit passed for a torn write. So a commit that holds an unsaved send now syncs the count at once, which is a second sync for each send. The test checks that sync, and cuts no power.
 
 **Cost.** One more page in the log for each commit. It was not timed.
 

@@ -6,6 +6,7 @@
 
 **Fix.** It also refuses those that it never had there.
 
-**Left.** It cannot in a restore's successor, where a correction may rightly cite a file that only an earlier part has, or that the restore lost.
+It cannot in a restore's successor, where a correction may rightly cite a file that only an earlier part has, or that the restore lost. There the device refuses a new file that every part lacks.
+The first test of this was wrong: its sender had kept the chunks, and copied them over.
 
-**Test.** `GivenFilesTest`.
+**Test.** `GivenFilesTest`, `WholeAudienceTest`.

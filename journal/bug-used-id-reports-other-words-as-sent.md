@@ -9,3 +9,8 @@
 A second check found that a founding was still not compared, and that in `pipe` a refused change failed the next request too. Both are mended.
 
 **Tests.** `RepeatsIT`, `RepeatedRequestsTest.otherWordsUnderAUsedIdAreAnErrorEvenInACopy`.
+
+## When the first cannot be read
+
+The device still gave the first outcome then. It now fetches the entry and its key, and if it still cannot compare, fails with words that say so. A send that was queued before its copy caught up is compared once the key comes, and is of unknown fate if none does.
+The cost is that a true repeat of an erased message is an error too. Tests: `RepeatedRequestsTest`, `ErasingTest`.

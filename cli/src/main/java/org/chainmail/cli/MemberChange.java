@@ -36,38 +36,40 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
 
   Send send(DeviceAction action, Device device, Conversation conversation)
       throws InterruptedException, ExecutionException {
-    return send(action, device, conversation, SendId.random());
+    return send(action, device, conversation, Optional.empty());
   }
 
-  Send send(DeviceAction action, Device device, Conversation conversation, SendId id)
+  Send send(DeviceAction action, Device device, Conversation conversation, Optional<SendId> id)
       throws InterruptedException, ExecutionException {
-    if (device.outcome(id).get().isPresent()) {
+    if (id.isPresent() && device.outcome(id.get()).get().isPresent()) {
       List<Control.Seat> seats = added.stream().map(user -> seat(user, Optional.empty())).toList();
-      return conversation.changeMembers(removed, seats, false, id);
+      return conversation.changeMembers(removed, seats, false, id.get());
     }
+    // Before the summary, since an addition may land at any moment.
+    List<UserId> coming = conversation.comingMembers().get();
     boolean current =
-        (!added.isEmpty() || !nonMembers(newest(device, conversation)).isEmpty())
+        (!added.isEmpty() || !nonMembers(newest(device, conversation), coming).isEmpty())
             && action.catchesUp(conversation);
     // Before the summary, which lists a returner until the ward has recorded that they had left.
     List<UserId> departed = current ? conversation.departed().get() : List.of();
     Optional<Summary> known = newest(device, conversation);
     // The chain allows removing a stranger, and a mistyped name must not pass for a removal.
-    if (!nonMembers(known).isEmpty()) {
+    if (!nonMembers(known, coming).isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
           "This device knows of no member '%s' there, so nothing was changed. 'chainmail status CONV' lists the members."
-              .formatted(Joiner.on("' or '").join(nonMembers(known))));
+              .formatted(Joiner.on("' or '").join(nonMembers(known, coming))));
     }
     // A seat that changes nothing would cost the removal beside it, if a rival removed its holder.
     boolean sparing = current && !removed.isEmpty();
-    return conversation.changeMembers(
-        removed,
+    List<Control.Seat> seats =
         added.stream()
             .map(user -> seat(user, known))
             .filter(seat -> !(sparing && isHeld(seat, known)) || departed.contains(seat.user()))
-            .toList(),
-        admin == null,
-        id);
+            .toList();
+    return id.isPresent()
+        ? conversation.changeMembers(removed, seats, admin == null, id.get())
+        : conversation.changeMembers(removed, seats, admin == null);
   }
 
   /** After a restore the change lands in the newest part, whichever was named. */
@@ -91,8 +93,9 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     }
   }
 
-  private List<UserId> nonMembers(Optional<Summary> known) {
+  private List<UserId> nonMembers(Optional<Summary> known, List<UserId> coming) {
     return removed.stream()
+        .filter(user -> !coming.contains(user))
         .filter(user -> known.filter(it -> it.members().containsKey(user)).isEmpty())
         .toList();
   }

@@ -182,7 +182,11 @@ final class PipeCommand extends DeviceAction {
       case "tag" -> {
         Conversation newest = newestPart(device, addresses.existing(request));
         answerOnceSettled(
-            device, request, newest.tag(request.about(), Messages.idOf(request.id())));
+            device,
+            request,
+            request.id() == null
+                ? newest.tag(request.about())
+                : newest.tag(request.about(), SendId.parse(request.id())));
       }
       case "reached" -> pager.showReached(request);
       case "team_call" -> pager.callTeam(request);
@@ -300,7 +304,7 @@ final class PipeCommand extends DeviceAction {
       throws InterruptedException, ExecutionException {
     Send change =
         new MemberChange(users(request.remove()), users(request.add()), request.admin())
-            .send(this, device, conversation, Messages.idOf(request.id()));
+            .send(this, device, conversation, Optional.ofNullable(request.id()).map(SendId::parse));
     lastChanges.put(conversation.id(), change);
     hasSeated = true;
     return change;

@@ -84,6 +84,19 @@ class RepeatsIT extends SharedWard {
         .containsExactlyInAnyOrder("title", "people", "change");
   }
 
+  @Test
+  void aRemovalCanFollowAnAdditionThatIsStillPending() {
+    ward.enroll("sister", "eve", "porter");
+    String chat = ward.create("sister", "Ward 9", "porter");
+    ward.kill("n1", "n2", "n3");
+    try {
+      ward.as("sister", "add", chat, "eve", "--wait=1").exitsWith(Exit.PENDING);
+      ward.as("sister", "remove", chat, "eve", "--wait=1").exitsWith(Exit.PENDING);
+    } finally {
+      ward.up();
+    }
+  }
+
   /** A JPEG with a comment, which is taken out. */
   private static void writePhoto(String pixels) throws IOException {
     Files.write(

@@ -180,28 +180,36 @@ public final class Conversation
    */
   public Send changeMembers(
       List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied) {
-    return changeMembers(removed, added, rightsAreCopied, SendId.random());
+    return issue(SendId.random(), changing(removed, added, rightsAreCopied));
   }
 
   /** The same. A repeat under the same id changes nothing more. */
   public Send changeMembers(
       List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied, SendId under) {
+    return issueOnce(under, changing(removed, added, rightsAreCopied));
+  }
+
+  private static Send.Command<ConversationCore> changing(
+      List<UserId> removed, List<Control.Seat> added, boolean rightsAreCopied) {
     Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));
     Seats.requireValid(change);
-    return issue(
-        under,
-        (core, send, watcher) ->
-            core.changeMembers(
-                change.removed(),
-                rightsAreCopied ? core.withoutLapsedRights(change.added()) : change.added(),
-                send,
-                watcher));
+    return (core, send, watcher) ->
+        core.changeMembers(
+            change.removed(),
+            rightsAreCopied ? core.withoutLapsedRights(change.added()) : change.added(),
+            send,
+            watcher);
   }
 
   /** Sets whether members are admins, and confirms them. Refused if any has been removed. */
   public Send changeRights(List<Control.Seat> seats) {
     List<UserId> users = seats.stream().map(Control.Seat::user).toList();
     return change(new Control.Members(List.of(), List.copyOf(seats), users));
+  }
+
+  /** Those whom a pending change of this device would seat. */
+  public CompletableFuture<List<UserId>> comingMembers() {
+    return thread.call(core -> core.conversation(id()).comingMembers());
   }
 
   public Send leave() {
@@ -222,7 +230,7 @@ public final class Conversation
 
   /** The same. A repeat under the same id changes nothing more. */
   public Send tag(Optional<Patient> patient, SendId under) {
-    return issue(under, (core, send, watcher) -> core.tag(patient, send, watcher));
+    return issueOnce(under, (core, send, watcher) -> core.tag(patient, send, watcher));
   }
 
   /** For the records keeper: places or lifts a legal hold, under which nothing can be erased. */
@@ -381,6 +389,13 @@ public final class Conversation
   private Send change(Control control) {
     Seats.requireValid(control);
     return issue(SendId.random(), (core, send, watcher) -> core.change(control, send, watcher));
+  }
+
+  private Send issueOnce(SendId under, Send.Command<ConversationCore> change) {
+    return issue(
+        under,
+        (core, send, watcher) ->
+            change.run(core.requiring(new Condition.NoRepeat()), send, watcher));
   }
 
   private Send issue(SendId send, Send.Command<ConversationCore> command) {

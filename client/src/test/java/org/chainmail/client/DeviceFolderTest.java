@@ -25,10 +25,13 @@ import org.chainmail.client.sqlite.SqliteStore;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.directory.RootPin;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
@@ -176,18 +179,47 @@ class DeviceFolderTest {
   }
 
   @Test
-  void aRebuildThatIsCutShortIsFinishedAtTheNextOpening() throws IOException {
+  void aRebuiltStoreKeepsTheRootThatWasPinned() throws IOException {
+    Hash root = Hash.digest(SECRET);
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      store.putNote("root-key", root.bytes());
+      store.keepApart("root-key");
+    }
+    Files.write(home.resolve("device.db"), new byte[10]);
+
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      assertThat(Notices.in(store)).extracting(Notice::kind).containsExactly(Notice.Kind.REBUILT);
+      assertThat(RootPin.in(store)).contains(new RootKey(root));
+    }
+  }
+
+  @Test
+  void aSendIsQueuedOnlyOnceDamageToItsCommitWouldShow() {
+    try (SqliteStore store = (SqliteStore) DeviceFolder.open(home, null).store()) {
+      store.begin();
+      store.put(pendingSend());
+      store.commit();
+
+      assertThat(store.hasCountedAllCommits()).isTrue();
+    }
+  }
+
+  private static Outgoing pendingSend() {
     Outgoing.Post post = new Outgoing.Post(Payload.ofText("dose"), 0, Spans.NONE, false, List.of());
-    Outgoing send =
-        new Outgoing(
-            SendId.random(),
-            ConversationId.foundedBy(1, SECRET),
-            post,
-            1,
-            2,
-            false,
-            null,
-            Outcome.PENDING);
+    return new Outgoing(
+        SendId.random(),
+        ConversationId.foundedBy(1, SECRET),
+        post,
+        1,
+        2,
+        false,
+        null,
+        Outcome.PENDING);
+  }
+
+  @Test
+  void aRebuildThatIsCutShortIsFinishedAtTheNextOpening() throws IOException {
+    Outgoing send = pendingSend();
     try (DeviceStore store = DeviceFolder.open(home, null).store()) {
       store.put(send);
     }

@@ -40,6 +40,8 @@ public enum Refusal {
   ROLE_ENDED("the role has been ended, so nobody is on call for it"),
   NOTICES_ONLY("a channel of notices takes nothing but notices, and keeps its title"),
   ID_USED("another copy of this device had used its id for another message"),
+  MAY_BE_A_REPEAT(
+      "this device made the same change before its store was put back or rebuilt, perhaps under this id. If it is wanted again, ask under a new one"),
   SIGNED_IN_ELSEWHERE(
       "you have since written here from another shared PC. Lock and unlock this one");
 

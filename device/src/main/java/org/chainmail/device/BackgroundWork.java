@@ -163,6 +163,11 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
+  public boolean isAnyFileGone(ConversationId successor, List<Hash> chunks) {
+    return movingFiles != null && movingFiles.isAnyGone(successor, chunks);
+  }
+
+  @Override
   public boolean hasFilesIn(ConversationId successor, List<Hash> chunks) {
     if (movingFiles == null) {
       movingFiles =

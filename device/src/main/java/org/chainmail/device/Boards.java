@@ -28,10 +28,12 @@ import org.chainmail.client.people.NoticeCount;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seam;
+import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.Titles;
+import org.chainmail.device.sending.ComingTitles;
 import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -67,11 +69,29 @@ public final class Boards {
    */
   static boolean fits(Outgoing.Intent intent, ConversationState channel) {
     return intent instanceof Outgoing.Change
-        || Board.inTitle(channel.view().title()).isEmpty()
+        || !isChannel(channel)
+        || intent.equals(new Outgoing.Retitle(channel.view().title()))
         || (intent instanceof Outgoing.Post post
             && (Content.isRemark(post.payload())
                 || (channel.view().access().isAdmin(channel.user())
                     && Content.in(post.payload()).flatMap(Boards::idIn).isPresent())));
+  }
+
+  private static boolean isChannel(ConversationState state) {
+    String title = state.view().title();
+    return title.isEmpty()
+        ? Titles.isLocked(state) && Titles.isMarkedAsChannel(state).orElse(false)
+        : Board.inTitle(title).isPresent();
+  }
+
+  /** An earlier release's channel gets its own title again, in a box that is marked. */
+  private void markIfUnmarked(ConversationCore channel) {
+    ActiveConversation active = parts.conversations.get(channel.id());
+    ComingTitles coming = new ComingTitles(parts.store);
+    if (!Titles.isMarkedAsChannel(active.state).orElse(true)
+        && coming.in(List.of(channel.id())).isEmpty()) {
+      channel.rename(active.state.view().title(), device.newSendId(), SendWatcher.NONE);
+    }
   }
 
   static void requireFit(Outgoing.Intent intent, ConversationState channel) {
@@ -131,14 +151,16 @@ public final class Boards {
     Map<SendId, ConversationCore> sends = new LinkedHashMap<>();
     for (Summary channel : channelsOf(board)) {
       SendId send = sendIn(channel, id);
-      if (new Repeats(parts.store).isTakenByAnother(send, notice)) {
-        throw new MalformedException(Repeats.ID_USED);
+      Optional<String> objection = new Repeats(parts.store).objectionTo(send, notice);
+      if (objection.isPresent()) {
+        throw new MalformedException(objection.get());
       }
       sends.put(send, device.conversation(channel.id()));
     }
     sends.forEach(
         (send, channel) -> {
           tries(channel.id(), id).takeWhile(it -> !it.equals(send)).forEach(channel::dismiss);
+          markIfUnmarked(channel);
           channel.send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
         });
     return List.copyOf(sends.keySet());

@@ -19,6 +19,8 @@ import org.chainmail.device.content.Partners;
 import org.chainmail.device.keys.Titles;
 import org.chainmail.device.sending.ConditionCheck;
 import org.chainmail.device.sending.ConditionCheck.Verdict;
+import org.chainmail.device.sending.CopiedStore;
+import org.chainmail.device.sending.UnclaimedChanges;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -29,7 +31,7 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
   public Verdict judge(Outgoing send, ConversationState state) {
     for (Condition condition : send.conditions()) {
       Verdict verdict =
-          holds(condition, state)
+          holds(condition, send, state)
               .map(holds -> Verdict.of(holds, condition.otherwise()))
               .orElse(Verdict.WAITS);
       if (!verdict.goes()) {
@@ -40,7 +42,7 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
   }
 
   /** Empty while the device cannot tell. */
-  private Optional<Boolean> holds(Condition condition, ConversationState state) {
+  private Optional<Boolean> holds(Condition condition, Outgoing send, ConversationState state) {
     return switch (condition) {
       case Condition.Titled(String title) -> ofTitle(state, title::equals);
       case Condition.About(Optional<Patient> patient) ->
@@ -51,6 +53,7 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
               : Optional.of(
                   state.view().access().isMember(colleague)
                       && Partners.evenIfLocked(state).equals(Optional.of(colleague)));
+      case Condition.NoRepeat _ -> isNoRepeat(send, state);
       case Condition.OnCall(UserId role) ->
           Optional.of(
               parts.decrees.rota(role).isEmpty()
@@ -73,6 +76,16 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
                       .filter(said -> said.isWithdrawn() || !said.patient().equals(patient))
                       .isEmpty());
     };
+  }
+
+  private Optional<Boolean> isNoRepeat(Outgoing change, ConversationState state) {
+    return CopiedStore.isBehind(parts.store)
+        ? Optional.empty()
+        : Optional.of(
+            new ConversationHistory(state.id(), parts)
+                .parts().stream()
+                    .map(part -> new UnclaimedChanges(parts.conversations.get(part).state))
+                    .noneMatch(unclaimed -> unclaimed.claim(change.intent())));
   }
 
   private static Optional<Boolean> ofTitle(ConversationState state, Predicate<String> test) {

@@ -46,6 +46,7 @@ import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.sending.Changes;
 import org.chainmail.device.sending.ComingTitles;
 import org.chainmail.device.sending.Repeats;
@@ -140,6 +141,32 @@ public final class ConversationCore {
   }
 
   public SendId send(Payload given, SendOptions options, SendWatcher watcher) {
+    Outcome.Saved first =
+        options.id().flatMap(it -> new Repeats(parts.store).unreadable(it, given)).orElse(null);
+    if (first == null) {
+      return compose(given, options, watcher);
+    }
+    // A copied or rebuilt store may know where a send is, and lack that entry or its key.
+    Runnable compare =
+        () -> {
+          try {
+            compose(given, options, watcher);
+          } catch (MalformedException e) {
+            fail(watcher, String.valueOf(e.getMessage()));
+          }
+        };
+    ConversationCore part = new ConversationCore(first.receipt().conversation(), parts);
+    Callback<List<Item>> fetched = Callback.of(_ -> compare.run(), _ -> compare.run());
+    part.catchUp(
+        fetched.after(_ -> steps.task(() -> part.history().from(first.index(), 1, fetched)).in(0)));
+    return options.id().orElseThrow();
+  }
+
+  private void fail(SendWatcher watcher, String why) {
+    steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+  }
+
+  private SendId compose(Payload given, SendOptions options, SendWatcher watcher) {
     Correcting correcting = new Correcting(this, parts, this::reading);
     Content draft = Content.draftIn(given).orElse(null);
     if (draft != null) {
@@ -152,9 +179,10 @@ public final class ConversationCore {
           .post(given, options, watcher);
     }
     ImpliedPatient implied = new ImpliedPatient(history(), parts, options.id());
-    boolean hasPatient =
-        Content.citationIn(given).isPresent() && Patient.inTitle(titleAsMeant()).isPresent();
-    Payload payload = hasPatient ? implied.naming(implied.ofReply(given), given) : given;
+    boolean goesByItsQuestion =
+        Content.citationIn(given).isPresent()
+            && !required.contains(new Condition.About(Optional.empty()));
+    Payload payload = goesByItsQuestion ? implied.naming(implied.ofReply(given), given) : given;
     return aboutItsTitle(payload, options)
         .map(
             about ->
@@ -185,13 +213,21 @@ public final class ConversationCore {
             Chunks.citedBy(payload, options),
             List.of());
     SendId send = options.id().orElseGet(() -> SendId.random(steps.secrets()));
-    if (!isRepeat) {
+    if (isRepeat) {
+      repeat(send, post, options, watcher);
+    } else {
       Boards.requireFit(post, conversation.state);
-    } else if (isMisused(send, post, watcher)) {
-      return send;
+      conversation.outbox().enqueue(send, post, required, options.expiry(), watcher);
     }
-    conversation.outbox().enqueue(send, post, required, options.expiry(), watcher);
     return send;
+  }
+
+  private void repeat(SendId send, Outgoing.Post post, SendOptions options, SendWatcher watcher) {
+    new Repeats(parts.store)
+        .objectionTo(send, post.payload())
+        .ifPresentOrElse(
+            why -> fail(watcher, why),
+            () -> holding(send).outbox().enqueue(send, post, required, options.expiry(), watcher));
   }
 
   /**
@@ -204,7 +240,7 @@ public final class ConversationCore {
         return Optional.of(about);
       }
     }
-    String title = titleAsMeant();
+    String title = titleAsSeen(options);
     Optional<Patient> patient = Patient.inTitle(title);
     boolean knowsOfNone =
         !title.isEmpty()
@@ -218,6 +254,19 @@ public final class ConversationCore {
                     it -> it.isRemark() || it.corrects().isPresent() || it.patient().isPresent())
                 .isEmpty();
     return goesByTitle ? Optional.of(new Condition.About(patient)) : Optional.empty();
+  }
+
+  /** A colleague's change of it counts only once the author has got that far. */
+  private String titleAsSeen(SendOptions options) {
+    return new ComingTitles(parts.store)
+        .in(line())
+        .or(
+            () ->
+                options.seen().stream()
+                    .boxed()
+                    .findAny()
+                    .flatMap(seen -> Titles.asSeenAt(seen, active().state)))
+        .orElseGet(() -> newestState().view().title());
   }
 
   /** With any change that waits in the outbox. Empty if the device cannot read it. */
@@ -276,6 +325,18 @@ public final class ConversationCore {
     List<UserId> departed = departed();
     return seats.stream()
         .map(seat -> departed.contains(seat.user()) ? new Control.Seat(seat.user(), false) : seat)
+        .toList();
+  }
+
+  /** Those whom a change that waits in the outbox would seat. */
+  public List<UserId> comingMembers() {
+    return open(_ -> List.of()).stream()
+        .flatMap(
+            send ->
+                send.intent() instanceof Outgoing.Change(Control.Seating change)
+                    ? change.seats().stream()
+                    : Stream.empty())
+        .map(Control.Seat::user)
         .toList();
   }
 
@@ -345,12 +406,16 @@ public final class ConversationCore {
 
   private void enqueue(Outgoing.Intent intent, SendId send, SendWatcher watcher) {
     // The others say whom a message is for, and must not keep anyone from leaving.
-    List<Condition> ofTitle =
+    List<Condition> binding =
         required.stream()
-            .filter(it -> it instanceof Condition.Titled || it instanceof Condition.About)
+            .filter(
+                it ->
+                    it instanceof Condition.Titled
+                        || it instanceof Condition.About
+                        || it instanceof Condition.NoRepeat)
             .toList();
     if (!isMisused(send, intent, watcher)) {
-      holding(send).outbox().enqueue(send, intent, ofTitle, SendOptions.DEFAULT.expiry(), watcher);
+      holding(send).outbox().enqueue(send, intent, binding, SendOptions.DEFAULT.expiry(), watcher);
     }
   }
 
@@ -358,7 +423,7 @@ public final class ConversationCore {
   private boolean isMisused(SendId send, Outgoing.Intent intent, SendWatcher watcher) {
     boolean misused = new Repeats(parts.store).isTakenByAnother(send, intent);
     if (misused) {
-      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(Repeats.ID_USED)));
+      fail(watcher, Repeats.ID_USED);
     }
     return misused;
   }

@@ -34,6 +34,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.FileDigests;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Repeats;
@@ -277,9 +278,12 @@ public final class DeviceCore {
    * the same send id founds nothing, and hears of the first.
    */
   public void found(Founding founding, SendId send, SendWatcher watcher) {
-    Outgoing earlier = parts.store.outgoing(send);
-    if (earlier == null) {
-      parts.founder().found(founding, send, watcher);
+    Outgoing earlier = new Repeats(parts.store).recallFounding(send);
+    if (earlier == null && CopiedStore.isBehind(parts.store) && !parts.readiness.hasCaughtUp()) {
+      parts.readiness.whenCaughtUp(
+          () -> parts.steps.task(() -> found(founding, send, watcher)).in(0));
+    } else if (earlier == null) {
+      parts.founder().found(founding.under(send, parts.steps.secrets()), send, watcher);
     } else if (new Repeats(parts.store).isTakenByAnother(send, founding)) {
       afterCommit(() -> watcher.onFailed(new ChainmailException(Repeats.ID_USED)));
     } else {

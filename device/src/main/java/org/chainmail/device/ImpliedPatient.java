@@ -12,6 +12,7 @@ import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.MalformedException;
 
 /**
  * Writes into a message the patient whom its place implies, so that it stays theirs whatever later
@@ -46,7 +47,9 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         : naming(ofTitle, payload);
   }
 
-  /** Unless it names its own, or cannot. A repeat gets the patient that the first one got. */
+  /**
+   * Unless it names its own, or has no room to. A repeat gets the patient that the first one got.
+   */
   Payload naming(Optional<Patient> implied, Payload payload) {
     if (implied.isEmpty() || parts.revocations.level().isBelow(Level.TWO)) {
       return payload;
@@ -60,7 +63,7 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         .filter(it -> !it.isRemark() && it.corrects().isEmpty() && it.patient().isEmpty())
         .filter(it -> it.toPayload().equals(payload))
         .flatMap(it -> patient.map(it::about))
-        .map(Content::toPayload)
+        .flatMap(it -> MalformedException.orEmpty(() -> Optional.of(it.toPayload())))
         .orElse(payload);
   }
 }

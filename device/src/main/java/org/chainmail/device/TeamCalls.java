@@ -93,28 +93,28 @@ public final class TeamCalls {
       SendId send = call.sendTo(callee.role);
       if (parts.store.outgoing(send) == null && device.waitingCalls.find(send).isEmpty()) {
         device.dismissNotice(WaitingCalls.noticeOf(send));
-        device.waitingCalls.add(
-            new WaitingCalls.Call(
-                send, id, callee.role, callee.name, parts.steps.wallMillis(), payload));
+        device.waitingCalls.add(send, id, callee.role, callee.name, payload);
       }
     }
   }
 
   private void requireUnused(Kept call, Payload words) {
-    boolean isUsed =
+    Optional<String> objection =
         Stream.concat(Stream.of(call), stored().stream().filter(it -> it.id.equals(call.id)))
             .flatMap(it -> it.callees.stream())
             .map(callee -> call.sendTo(callee.role))
-            .anyMatch(
+            .flatMap(
                 send ->
-                    new Repeats(parts.store).isTakenByAnother(send, words)
-                        || device
-                            .waitingCalls
-                            .find(send)
-                            .filter(it -> !it.words().equals(words))
-                            .isPresent());
-    if (isUsed) {
-      throw new MalformedException(Repeats.ID_USED);
+                    device
+                        .waitingCalls
+                        .find(send)
+                        .filter(it -> !it.words().equals(words))
+                        .map(_ -> Repeats.ID_USED)
+                        .or(() -> new Repeats(parts.store).objectionTo(send, words))
+                        .stream())
+            .findFirst();
+    if (objection.isPresent()) {
+      throw new MalformedException(objection.get());
     }
   }
 

@@ -1,10 +1,10 @@
 package org.chainmail.device;
 
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Payload;
@@ -13,6 +13,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.MonotonicClock;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -28,8 +29,18 @@ public final class WaitingCalls {
   static final Duration LIFE = SendOptions.DEFAULT.expiry();
   static final String TOO_LATE = "there was no connection in time";
 
-  /** {@code atMillis} is by the device's clock. */
-  record Call(SendId send, SendId team, UserId role, String name, long atMillis, Payload words) {
+  /**
+   * {@code atMillis} is by the device's wall clock, and {@code monotonicMillis} by the named one.
+   */
+  record Call(
+      SendId send,
+      SendId team,
+      UserId role,
+      String name,
+      long atMillis,
+      long clock,
+      long monotonicMillis,
+      Payload words) {
     static Call read(Decoder in) {
       return new Call(
           SendId.startOf(in.raw(SendId.BYTES)),
@@ -37,11 +48,19 @@ public final class WaitingCalls {
           UserId.read(in),
           in.name(),
           in.u64(),
+          in.i64(),
+          in.i64(),
           Payload.read(in));
     }
 
     void write(Encoder out) {
-      words.write(team.write(send.write(out)).name(role.name()).name(name).u64(atMillis));
+      words.write(
+          team.write(send.write(out))
+              .name(role.name())
+              .name(name)
+              .u64(atMillis)
+              .u64(clock)
+              .u64(monotonicMillis));
     }
   }
 
@@ -49,7 +68,9 @@ public final class WaitingCalls {
 
   private final DeviceCore device;
   private final DeviceParts parts;
-  private final Set<Call> inHand = new HashSet<>(0);
+
+  /** Since when, by this process's monotonic time. */
+  private final Map<Call, Long> inHand = new HashMap<>(0);
 
   WaitingCalls(DeviceCore device, DeviceParts parts) {
     this.device = device;
@@ -60,7 +81,11 @@ public final class WaitingCalls {
     return stored().stream().filter(it -> it.send.equals(send)).findAny();
   }
 
-  void add(Call call) {
+  void add(SendId send, SendId team, UserId role, String name, Payload words) {
+    MonotonicClock clock = parts.steps.longestClock();
+    long monotonic = parts.steps.nowMillis() + clock.aheadMillis();
+    Call call =
+        new Call(send, team, role, name, parts.steps.wallMillis(), clock.name(), monotonic, words);
     save(Stream.concat(stored().stream(), Stream.of(call)).toList());
     takeUp();
   }
@@ -70,7 +95,7 @@ public final class WaitingCalls {
     for (Call call : stored()) {
       if (leftMillis(call) <= 0) {
         fail(call, TOO_LATE);
-      } else if (inHand.add(call)) {
+      } else if (inHand.putIfAbsent(call, parts.steps.nowMillis()) == null) {
         parts.steps.task(this::takeUp).in(leftMillis(call));
         device
             .roles()
@@ -87,9 +112,17 @@ public final class WaitingCalls {
     }
   }
 
-  /** A clock that has been set far back leaves none, since the call's age is then unknown. */
+  /**
+   * Setting the wall clock back gains a call no time that another clock can tell, and costs none.
+   */
   private long leftMillis(Call call) {
-    return LIFE.toMillis() - Math.abs(parts.steps.wallMillis() - call.atMillis);
+    MonotonicClock clock = parts.steps.longestClock();
+    long now = parts.steps.nowMillis();
+    long since =
+        call.clock == clock.name()
+            ? call.monotonicMillis - clock.aheadMillis()
+            : inHand.getOrDefault(call, now);
+    return LIFE.toMillis() - Math.max(now - since, parts.steps.wallMillis() - call.atMillis);
   }
 
   private void queue(Call call, ConversationId thread) {
@@ -146,7 +179,7 @@ public final class WaitingCalls {
     save(stored().stream().filter(it -> !it.equals(call)).toList());
   }
 
-  private List<Call> stored() {
+  List<Call> stored() {
     return parts.store.note(NOTE, in -> in.list(Call::read)).orElse(List.of());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,47 @@ class ClockSetRightTest {
     ward.pass(Duration.ofMinutes(1));
 
     assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  /** Its process starts offline, so it cannot tell how wrong the clock is. */
+  private SendId writeOfflineBy(Duration clockAhead, Duration expiry) {
+    ConversationId id = ward.found(doctor);
+    doctor.reachable = false;
+    doctor.clockAhead = clockAhead;
+    doctor.open();
+    return doctor.send(id, "give dose", SendOptions.DEFAULT.withExpiry(expiry));
+  }
+
+  private void returnAfter(Duration off, Duration clockAhead) {
+    doctor.step(doctor.core::close);
+    ward.pass(off);
+    doctor.clockAhead = clockAhead;
+    doctor.reachable = true;
+    doctor.open();
+    ward.pass(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 90, 3600})
+  void norIfThatHappensBetweenTwoCommands(int seconds) {
+    SendId send = writeOfflineBy(Duration.ofSeconds(seconds), Duration.ofSeconds(20));
+
+    returnAfter(Duration.ofSeconds(seconds + 10), Duration.ZERO);
+
+    assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatIsSetBackExpiresNothingEarly(boolean reboots) {
+    SendId send = writeOfflineBy(Duration.ofHours(1), Duration.ofMinutes(2));
+    long written = ward.wallMillis();
+    doctor.host.boots += reboots ? 1 : 0;
+
+    returnAfter(Duration.ofSeconds(20), Duration.ZERO);
+
+    assertThat(doctor.outcomes.get(send)).isInstanceOf(Outcome.Saved.class);
+    assertThat(doctor.dates.get("give dose")).isBetween(written, written + 20_000);
   }
 
   @Test

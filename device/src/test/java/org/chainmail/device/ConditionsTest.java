@@ -16,6 +16,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
@@ -104,6 +105,21 @@ class ConditionsTest {
 
     assertRefused(Refusal.NOTICES_ONLY);
     assertRenameFails("Staff news", "keeps its title");
+  }
+
+  @Test
+  void anOrderIsNotGivenAPatientWhoCameAfterWhatItsAuthorHadSeen() {
+    tag(doctor, ALICE);
+    doctor.send(id, "insulin?");
+    tag(doctor, BOB);
+    ward.settle();
+
+    SendId blind = nurse.send(id, "10 units", SendOptions.DEFAULT.withSeen(2));
+    SendId knowing = nurse.send(id, "fluids", SendOptions.DEFAULT.withSeen(3));
+    ward.settle();
+
+    assertThat(nurse.outcomes.get(blind)).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    assertThat(nurse.outcomes.get(knowing)).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

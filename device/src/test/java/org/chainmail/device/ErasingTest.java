@@ -3,12 +3,17 @@ package org.chainmail.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,27 @@ class ErasingTest {
     }
     say(1);
     assertThat(nurse.texts).hasSize(301);
+  }
+
+  @Test
+  void anErasedMessagesOutcomeIsNotGivenToOtherWordsUnderItsId() {
+    SendOptions once = SendOptions.DEFAULT.withId(nurse.send(id, "give dose"));
+    ward.settle();
+    order(new Control.Erase(2));
+    passDays(16);
+    List<String> failures = new ArrayList<>();
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onFailed(ChainmailException why) {
+            failures.add(why.getMessage());
+          }
+        };
+
+    nurse.call(it -> it.conversation(id).send(Payload.ofText("stop dose"), once, watcher));
+    ward.settle();
+
+    assertThat(failures).containsExactly(Repeats.CANNOT_COMPARE);
   }
 
   @Test

@@ -4,11 +4,13 @@ import com.google.common.net.HostAndPort;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.Host;
+import org.chainmail.device.host.MonotonicClock;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.device.step.Steps;
@@ -44,6 +46,7 @@ public final class TestHost implements Host {
   public final List<Dialled> dialled = new ArrayList<>();
   public final List<Throwable> reported = new ArrayList<>();
   public long wakeAtMillis = Long.MAX_VALUE;
+  int boots = 1;
   private final RandomGenerator random;
 
   public TestHost(long seed) {
@@ -64,6 +67,11 @@ public final class TestHost implements Host {
   @Override
   public void wakeAt(long nowMillis) {
     wakeAtMillis = nowMillis;
+  }
+
+  @Override
+  public Optional<MonotonicClock> machineClock() {
+    return Optional.of(new MonotonicClock(boots, 0));
   }
 
   @Override

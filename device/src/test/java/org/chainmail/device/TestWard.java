@@ -115,6 +115,12 @@ final class TestWard {
     return devices.getLast();
   }
 
+  /** Another process on a device's store. */
+  TestDevice alsoOpen(TestDevice first) {
+    devices.add(new TestDevice(this, first.setup, 1000 * seed + devices.size()));
+    return devices.getLast();
+  }
+
   ConversationId found(TestDevice founder, TestDevice... others) {
     NewConversation ward =
         NewConversation.of("Ward 7", Stream.of(others).map(TestDevice::user).toList());
@@ -169,7 +175,7 @@ final class TestWard {
     return true;
   }
 
-  private boolean serve(TestDevice device) {
+  boolean serve(TestDevice device) {
     TestHost.Dialled dial =
         device.host.dialled.stream()
             .filter(

@@ -106,6 +106,11 @@ public final class Decoder {
     return value;
   }
 
+  /** Any number that {@link Encoder#u64} wrote. Only what a device stores for itself has these. */
+  public long i64() {
+    return need(8).getLong();
+  }
+
   public Hash hash() {
     need(Hash.BYTES);
     return new Hash(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());

@@ -2,9 +2,13 @@ package org.chainmail.client.host;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -16,9 +20,11 @@ import java.util.stream.Stream;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.host.Host;
+import org.chainmail.device.host.MonotonicClock;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
@@ -83,6 +89,17 @@ public final class NettyHost implements Host {
 
   public static long nowMillis() {
     return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+  }
+
+  /** Only Linux names its boots. */
+  @Override
+  public Optional<MonotonicClock> machineClock() {
+    try {
+      Hash boot = Hash.digest(Files.readAllBytes(Path.of("/proc/sys/kernel/random/boot_id")));
+      return Optional.of(new MonotonicClock(boot.a(), ORIGIN_NANOS / 1_000_000));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** From any thread: has an event run in the next step. */

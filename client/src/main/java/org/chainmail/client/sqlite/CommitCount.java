@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells damage from a torn write. SQLite drops its log from the first bad frame on, which is right
  * only if that frame was never synced. So the store counts its commits, and a file beside it
- * repeats the count after each. No commit waits for that file, since an older count is still true.
+ * repeats the count after each. Only a commit that holds an unsaved send waits for that file, since
+ * an older count is still true.
  */
 final class CommitCount implements AutoCloseable {
   static final String SUFFIX = ".commits";
@@ -31,6 +32,7 @@ final class CommitCount implements AutoCloseable {
   private final RandomAccessFile file;
   private final AtomicBoolean syncDue = new AtomicBoolean();
   private long changedRows;
+  private boolean syncsAtOnce;
 
   /** Throws a {@code StoreFailure} if the store lacks a commit that it had synced. */
   CommitCount(SqliteConnection db, Path store, byte[] fileIdentity) throws IOException {
@@ -47,6 +49,14 @@ final class CommitCount implements AutoCloseable {
       throw db.damaged(new IOException("it has lost its last " + (synced - held) + " commits"));
     }
     file = new RandomAccessFile(beside.toFile(), "rw");
+  }
+
+  void syncWithTheNext() {
+    syncsAtOnce = true;
+  }
+
+  synchronized boolean isSynced() {
+    return !syncDue.get();
   }
 
   /** Ends the open transaction. One that changed nothing is not counted, and so costs no sync. */
@@ -71,7 +81,11 @@ final class CommitCount implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("An older count stays", e);
     }
-    if (!syncDue.getAndSet(true)) {
+    boolean wasDue = syncDue.getAndSet(true);
+    if (syncsAtOnce) {
+      syncsAtOnce = false;
+      sync();
+    } else if (!wasDue) {
       SOON.execute(this::sync);
     }
   }

@@ -24,6 +24,7 @@ import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.client.store.StoredLayouts;
+import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.wire.identity.PrivateFiles;
 
 /**
@@ -81,6 +82,8 @@ public final class Rebuild {
     try (SqliteStore fresh = new SqliteStore(file, dataKey)) {
       fresh.begin();
       sends.forEach(fresh::put);
+      new NotesApart(file).copyInto(fresh);
+      CopiedStore.setBehind(true, fresh);
       String id = aside.getFileName().toString();
       Notices.add(
           fresh, new Notice(id, Notice.Kind.REBUILT, account(aside, sends), now.toEpochMilli()));

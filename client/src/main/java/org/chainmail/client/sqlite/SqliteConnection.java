@@ -123,13 +123,14 @@ final class SqliteConnection implements AutoCloseable {
     return statement;
   }
 
-  private StoreFailure failure(Exception cause) {
+  StoreFailure failure(Exception cause) {
     // The extended codes keep the plain one in their low byte.
     int code = cause instanceof SQLException refused ? refused.getErrorCode() & 0xff : 0;
     if (code == SQLiteErrorCode.SQLITE_CORRUPT.code || code == SQLiteErrorCode.SQLITE_NOTADB.code) {
       return damaged(cause);
     }
-    if (code == SQLiteErrorCode.SQLITE_FULL.code || (code != 0 && isDiskFull())) {
+    if (code == SQLiteErrorCode.SQLITE_FULL.code
+        || ((code != 0 || cause instanceof IOException) && isDiskFull())) {
       String why = "cannot write " + file + ", because its disk is full";
       return new StoreFailure(StoreFailure.Kind.DISK_FULL, why, cause);
     }

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,6 +51,7 @@ public final class SqliteStore implements DeviceStore {
 
   private final SqliteConnection db;
   private final CommitCount commits;
+  private final NotesApart apart;
   private final DataKey key;
   private final EntryTable entries;
   private final ViewTable views;
@@ -61,6 +63,7 @@ public final class SqliteStore implements DeviceStore {
   /** Creates the file, for its owner only, if there is none. */
   public SqliteStore(Path file, byte[] dataKey) throws IOException {
     db = Schema.open(file);
+    apart = new NotesApart(file);
     try {
       fileIdentity = FileIdentity.of(file);
       commits = new CommitCount(db, file, fileIdentity);
@@ -208,6 +211,9 @@ public final class SqliteStore implements DeviceStore {
   public void put(Outgoing send) {
     int setback = send.isRefusedMessage() ? REFUSED_MESSAGE : SETBACK;
     int state = send.isPending() ? PENDING : send.isSetback() ? setback : SAVED;
+    if (state != SAVED) {
+      commits.syncWithTheNext(); // The chain cannot bring it back.
+    }
     byte[] id = send.id().bytes();
     db().run(
             """
@@ -329,6 +335,20 @@ public final class SqliteStore implements DeviceStore {
             name,
             key.lock(value, name.getBytes(StandardCharsets.UTF_8)));
     notes.remove(name);
+  }
+
+  @Override
+  public void keepApart(String name) {
+    try {
+      apart.keep(name, Objects.requireNonNull(note(name)));
+    } catch (IOException e) {
+      throw db.failure(e);
+    }
+  }
+
+  /** Whether damage to any commit so far would be told from a torn write after a power cut. */
+  public boolean hasCountedAllCommits() {
+    return commits.isSynced();
   }
 
   @Override

@@ -36,6 +36,9 @@ public sealed interface Condition {
   /** Whichever version now stands for this one has this patient, and is no withdrawal. */
   record StillAbout(Place place, Hash version, Optional<Patient> patient) implements Condition {}
 
+  /** For a change whose id its caller chose: no other copy of the device may have made it. */
+  record NoRepeat() implements Condition {}
+
   /** Whether it depends on versions of a message, so that earlier sends must land first. */
   default boolean isOfVersions() {
     return this instanceof Stands || this instanceof StillAbout;
@@ -56,6 +59,7 @@ public sealed interface Condition {
       case About _ -> Refusal.PATIENT_CHANGED;
       case ChatWith _ -> Refusal.NO_LONGER_PRIVATE;
       case OnCall _ -> Refusal.ROLE_ENDED;
+      case NoRepeat _ -> Refusal.MAY_BE_A_REPEAT;
       case Stands _, StillAbout _ -> Refusal.CORRECTED_SINCE;
     };
   }
@@ -66,6 +70,7 @@ public sealed interface Condition {
       case About(Optional<Patient> patient) -> out.u8(1).optional(patient, Patient::write);
       case ChatWith(UserId colleague) -> out.u8(2).name(colleague.name());
       case OnCall(UserId role) -> out.u8(3).name(role.name());
+      case NoRepeat _ -> out.u8(6);
       case Stands(Place place, Hash version, List<SendId> alsoSeen) -> {
         place.write(out.u8(4));
         yield out.hash(version).list(alsoSeen, SendId::write);
@@ -87,6 +92,7 @@ public sealed interface Condition {
           new Stands(
               Place.read(in), in.hash(), in.list(id -> SendId.startOf(id.raw(SendId.BYTES))));
       case 5 -> new StillAbout(Place.read(in), in.hash(), in.optional(Patient::read));
+      case 6 -> new NoRepeat();
       default -> throw in.malformed("has an unknown condition");
     };
   }

@@ -51,6 +51,26 @@ public final class MessageBody {
       RandomGenerator random) {
     byte[] nonce = new byte[Aead.NONCE_BYTES];
     random.nextBytes(nonce);
+    return seal(epoch, conversation, device, letter, nonce);
+  }
+
+  /**
+   * With a nonce that follows from a random secret and from all that is sealed. Whoever has that
+   * secret gets the same body again, and never one nonce for two letters.
+   */
+  public static byte[] seal(
+      EpochKey epoch, ConversationId conversation, Hash device, Letter letter, Hash secret) {
+    byte[] sealed =
+        Bytes.concat(
+            epoch.commitment().bytes(),
+            context(conversation, device, letter.id()),
+            plaintextOf(letter));
+    byte[] nonce = Arrays.copyOf(Primitives.hmacSha256(secret.bytes(), sealed), Aead.NONCE_BYTES);
+    return seal(epoch, conversation, device, letter, nonce);
+  }
+
+  private static byte[] seal(
+      EpochKey epoch, ConversationId conversation, Hash device, Letter letter, byte[] nonce) {
     byte[] context = context(conversation, device, letter.id());
     byte[] key = derive(epoch, device, nonce);
     return Bytes.concat(

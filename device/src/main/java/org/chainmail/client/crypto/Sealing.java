@@ -2,6 +2,8 @@ package org.chainmail.client.crypto;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.people.Board;
 import org.chainmail.client.primitives.Aead;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -25,6 +28,9 @@ public final class Sealing {
   private static final byte[] EPOCH = tag("epoch");
   private static final byte[] MARK = tag("mark");
   private static final byte[] TITLE = tag("title");
+
+  /** The nonce of a box with a {@link Board}'s title starts so, for devices that lack the key. */
+  private static final byte[] CHANNEL = "NOTE".getBytes(StandardCharsets.US_ASCII);
 
   /** A nonce, a version, no title, no keys and a tag. Version 2 adds its maker. */
   private static final int UNTITLED_BYTES = 12 + 1 + 4 + 4 + 16;
@@ -46,7 +52,28 @@ public final class Sealing {
     secrets.maker().ifPresent(plain::hash);
     plain.blob(secrets.title().getBytes(StandardCharsets.UTF_8));
     plain.list(secrets.earlierKeys(), EpochKey::write);
-    return Aead.seal(key.secret(), EPOCH, plain.toBytes(), random);
+    return Aead.seal(key.secret(), EPOCH, plain.toBytes(), markOf(secrets.title()), random);
+  }
+
+  /** Seals a founding's box again, with a nonce that ends in a label. Its key must be unused. */
+  public static byte[] labelled(EpochKey key, byte[] sealed, long label, RandomGenerator random) {
+    byte[] nonce = Bytes.concat(Arrays.copyOf(sealed, CHANNEL.length), Longs.toByteArray(label));
+    byte[] plain = Aead.open(key.secret(), EPOCH, sealed).orElseThrow();
+    return Aead.seal(key.secret(), EPOCH, plain, nonce, random);
+  }
+
+  /** Random, if the box was given none. */
+  public static long labelOf(byte[] sealed) {
+    return ByteBuffer.wrap(Arrays.copyOf(sealed, Aead.NONCE_BYTES)).getLong(CHANNEL.length);
+  }
+
+  private static byte[] markOf(String title) {
+    return Board.inTitle(title).isPresent() ? CHANNEL : new byte[0];
+  }
+
+  /** Whether the box says that it holds a channel's title. Releases up to 0.5.0 marked none. */
+  public static boolean marksChannel(byte[] sealed) {
+    return Arrays.equals(Arrays.copyOf(sealed, CHANNEL.length), CHANNEL);
   }
 
   /** Whether a founding record's box holds a title, which its length shows without the key. */
@@ -89,7 +116,7 @@ public final class Sealing {
       EpochKey key, long closings, String title, RandomGenerator random) {
     byte[] plain = new Encoder().blob(title.getBytes(StandardCharsets.UTF_8)).toBytes();
     return new Control.Rename(
-        key.commitment(), closings, Aead.seal(key.secret(), TITLE, plain, random));
+        key.commitment(), closings, Aead.seal(key.secret(), TITLE, plain, markOf(title), random));
   }
 
   public static Optional<String> openTitle(Map<Hash, EpochKey> keys, Control.Rename rename) {

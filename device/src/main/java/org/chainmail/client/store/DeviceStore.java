@@ -139,6 +139,9 @@ public interface DeviceStore extends AutoCloseable {
 
   void putNote(String name, byte[] value);
 
+  /** Has a note that is no secret, and never changes, outlast any damage to the store. */
+  default void keepApart(String name) {}
+
   /** Abandons any open transaction. */
   @Override
   void close();

@@ -1,8 +1,8 @@
 package org.chainmail.client.store;
 
-import com.google.common.collect.ImmutableList;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param exposed whether a signature on it may have left the device
  * @param stopReason why the device has stopped trying, if it has
  * @param conditions what must still hold when it leaves
+ * @param stamp kept only while it is pending. Releases up to 0.5.0 made none
  */
 public record Outgoing(
     SendId id,
@@ -30,7 +31,8 @@ public record Outgoing(
     boolean exposed,
     @Nullable Refusal stopReason,
     Outcome outcome,
-    List<Condition> conditions) {
+    List<Condition> conditions,
+    @Nullable Stamp stamp) {
 
   public Outgoing(
       SendId id,
@@ -50,8 +52,19 @@ public record Outgoing(
         exposed,
         stopReason,
         outcome,
-        List.of());
+        List.of(),
+        null);
   }
+
+  /**
+   * What a send is given as it is queued.
+   *
+   * @param clock names a monotonic clock, by which the send ages whatever the wall clock is set to
+   * @param settingMillis the wall clock less that one, when it was written
+   * @param secret its bodies' nonces follow from this, so that a copy of the store can tell them
+   *     even once they are erased
+   */
+  public record Stamp(long clock, long settingMillis, Hash secret) {}
 
   public sealed interface Intent {}
 
@@ -134,76 +147,53 @@ public record Outgoing(
         id, conversation, nothing, writtenAtMillis, expiresAtMillis, exposed, null, outcome);
   }
 
-  public Outgoing writtenEarlierBy(Duration age) {
+  public Outgoing movedTo(ConversationId successor, Intent intent) {
     return new Outgoing(
         id,
-        conversation,
+        successor,
         intent,
-        writtenAtMillis - age.toMillis(),
+        writtenAtMillis,
         expiresAtMillis,
-        exposed,
+        false,
         stopReason,
-        outcome,
-        conditions);
+        Outcome.PENDING,
+        conditions,
+        stamp);
+  }
+
+  public Outgoing writtenEarlierBy(Duration age) {
+    return withTerms(writtenAtMillis - age.toMillis(), conditions, stamp);
   }
 
   public Outgoing requiring(List<Condition> conditions) {
-    return new Outgoing(
-        id,
-        conversation,
-        intent,
-        writtenAtMillis,
-        expiresAtMillis,
-        exposed,
-        stopReason,
-        outcome,
-        conditions);
+    return withTerms(writtenAtMillis, conditions, stamp);
+  }
+
+  public Outgoing stamped(Stamp stamp) {
+    return withTerms(writtenAtMillis, conditions, stamp);
   }
 
   public Outgoing asExposed() {
-    return new Outgoing(
-        id,
-        conversation,
-        intent,
-        writtenAtMillis,
-        expiresAtMillis,
-        true,
-        stopReason,
-        outcome,
-        conditions);
+    return withProgress(intent, true, stopReason, outcome);
   }
 
-  /** For a message that is about to leave in one more body. */
+  /** For a message that is about to leave in this body. */
   public Outgoing asExposedIn(Hash body) {
     Post post = (Post) intent;
-    Post sealed =
-        post.withBodies(ImmutableList.<Hash>builder().addAll(post.bodies).add(body).build());
-    return new Outgoing(
-        id,
-        conversation,
-        sealed,
-        writtenAtMillis,
-        expiresAtMillis,
-        true,
-        stopReason,
-        outcome,
-        conditions);
+    List<Hash> bodies = Stream.concat(post.bodies.stream(), Stream.of(body)).distinct().toList();
+    return withProgress(post.withBodies(bodies), true, stopReason, outcome);
   }
 
   public Outgoing stoppedFor(@Nullable Refusal stopReason) {
-    return new Outgoing(
-        id,
-        conversation,
-        intent,
-        writtenAtMillis,
-        expiresAtMillis,
-        exposed,
-        stopReason,
-        outcome,
-        conditions);
+    return withProgress(intent, exposed, stopReason, outcome);
   }
 
   public Outgoing settled(Outcome outcome) {
+    return withProgress(intent, exposed, stopReason, outcome);
+  }
+
+  private Outgoing withTerms(
+      long writtenAtMillis, List<Condition> conditions, @Nullable Stamp stamp) {
     return new Outgoing(
         id,
         conversation,
@@ -213,6 +203,24 @@ public record Outgoing(
         exposed,
         stopReason,
         outcome,
-        conditions);
+        conditions,
+        stamp);
+  }
+
+  private Outgoing withProgress(
+      Intent intent, boolean exposed, @Nullable Refusal stopReason, Outcome outcome) {
+    // With the secret, a guess at an erased message could be confirmed.
+    Stamp kept = outcome.equals(Outcome.PENDING) ? stamp : null;
+    return new Outgoing(
+        id,
+        conversation,
+        intent,
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome,
+        conditions,
+        kept);
   }
 }

@@ -140,9 +140,14 @@ public final class StoredLayouts {
           saved.receipt().write(out.u8(1).u64(saved.index()).hash(saved.hash()));
       case Outcome.Refused(Refusal reason) -> out.u8(2).name(reason.name());
     }
-    // They can name a patient, and a saved send needs them no more.
-    if (!send.conditions().isEmpty() && !(send.outcome() instanceof Outcome.Saved)) {
+    Outgoing.Stamp stamp = send.stamp();
+    // Conditions can name a patient, and a saved send needs them no more.
+    if (stamp != null
+        || (!send.conditions().isEmpty() && !(send.outcome() instanceof Outcome.Saved))) {
       out.list(send.conditions(), Condition::write);
+    }
+    if (stamp != null) {
+      out.u64(stamp.clock()).u64(stamp.settingMillis()).hash(stamp.secret());
     }
     return out.toBytes();
   }
@@ -162,7 +167,8 @@ public final class StoredLayouts {
                     in.bool(),
                     in.bool() ? Refusal.valueOf(in.name()) : null,
                     outcome(in),
-                    in.hasMore() ? in.list(Condition::read) : List.of()));
+                    in.hasMore() ? in.list(Condition::read) : List.of(),
+                    in.hasMore() ? new Outgoing.Stamp(in.i64(), in.i64(), in.hash()) : null));
     return send.intent().equals(NOTHING_KEPT) ? send.settled(Outcome.UNKNOWN) : send;
   }
 

@@ -15,6 +15,7 @@ import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.wire.relay.Failure;
 
 /**
  * Copies a file into the successor before its message goes there. It may have been uploaded to an
@@ -32,7 +33,7 @@ public final class MovingFiles {
   private final Consumer<ConversationId> onProgress;
   private final Set<ConversationId> underWay = new HashSet<>();
 
-  /** Those that the part has, and those that are to be had nowhere. */
+  /** Those that need no more looking for. False for one that every part is known to lack. */
   private final Map<Placed, Boolean> settled = new Recent<>(REMEMBERED);
 
   public MovingFiles(
@@ -57,14 +58,20 @@ public final class MovingFiles {
       kept.data(chunk.digest)
           .ifPresentOrElse(
               data -> put(chunk, data),
-              () -> fetch(chunk, Iterables.concat(List.of(part), others).iterator()));
+              () -> fetch(chunk, Iterables.concat(List.of(part), others).iterator(), true));
     }
     return lacking.isEmpty();
   }
 
-  private void fetch(Placed chunk, Iterator<ConversationId> parts) {
+  /** Once {@link #areIn} is true. The next message that cites such a chunk looks again. */
+  public boolean isAnyGone(ConversationId part, List<Hash> digests) {
+    return digests.stream().filter(it -> settled.remove(new Placed(part, it), false)).count() > 0;
+  }
+
+  private void fetch(Placed chunk, Iterator<ConversationId> parts, boolean allLackIt) {
     if (!parts.hasNext()) {
-      settle(chunk);
+      settled.put(chunk, !allLackIt);
+      release(chunk.part);
       return;
     }
     ConversationId from = parts.next();
@@ -74,7 +81,10 @@ public final class MovingFiles {
         reply -> {
           byte[] data = reply.getChunk().getData().toByteArray();
           if (!reply.hasChunk() || !Hash.digest(data).equals(chunk.digest)) {
-            fetch(chunk, parts);
+            fetch(
+                chunk,
+                parts,
+                allLackIt && reply.getFailure().getReason() == Failure.Reason.NOT_FOUND);
           } else if (from.equals(chunk.part)) {
             settle(chunk);
           } else {

@@ -79,6 +79,9 @@ public final class ActiveConversation
     /** Whether a successor holds these chunks. If not, it is reviewed as they are copied there. */
     boolean hasFilesIn(ConversationId successor, List<Hash> chunks);
 
+    /** Whether that search found one of them in no part of the ward. */
+    boolean isAnyFileGone(ConversationId successor, List<Hash> chunks);
+
     /** Runs once the shards of a held successor's earlier parts have been told of the hold. */
     void holdEarlierParts(ConversationId holder, Runnable then);
 
@@ -484,6 +487,16 @@ public final class ActiveConversation
   public boolean hasFiles(List<Hash> chunks) {
     return state.view().access().charter().restored().isEmpty()
         || device.features().hasFilesIn(state.id(), chunks);
+  }
+
+  @Override
+  public boolean isAnyFileGone(List<Hash> chunks) {
+    return device.features().isAnyFileGone(state.id(), chunks);
+  }
+
+  @Override
+  public void onceKeysAreSought(Runnable then) {
+    whenCaughtUp(Callback.of(_ -> then.run(), _ -> then.run()));
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class RootPin {
   private final DeviceStore store;
   private final AuthorityKeys keys;
   private int examined;
+  private boolean keptApart;
 
   public RootPin(Revocations revocations, DeviceStore store, AuthorityKeys keys) {
     this.keys = keys;
@@ -32,6 +33,10 @@ public final class RootPin {
     List<Revocation> news = revocations.since(examined);
     examined += news.size();
     RootKey.firstIn(news).filter(_ -> in(store).isEmpty()).ifPresent(this::pin);
+    if (!keptApart && in(store).isPresent()) {
+      store.keepApart(NOTE);
+      keptApart = true;
+    }
   }
 
   private void pin(RootKey root) {

@@ -2,6 +2,7 @@ package org.chainmail.device.host;
 
 import com.google.common.net.HostAndPort;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.chainmail.frames.identity.ServerRole;
@@ -25,6 +26,11 @@ public interface Host {
 
   /** For whatever only keeps devices from moving in step. */
   RandomGenerator chance();
+
+  /** The one that all the machine's processes share until it reboots, if the host knows of one. */
+  default Optional<MonotonicClock> machineClock() {
+    return Optional.empty();
+  }
 
   /** Something went wrong that only the log can be told. */
   void report(String what, Throwable cause);

@@ -9,6 +9,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.Seam;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Control;
 
 /** Tells a title that a device cannot read from none. */
@@ -92,6 +93,43 @@ public final class Titles {
   /** Whether this device lacks the key to the title that it has now. */
   public static boolean isLocked(ConversationState state) {
     return isLocked(state.view(), state.store());
+  }
+
+  /**
+   * Whether the title is a channel of notices', which needs no key. Empty if its box is not held.
+   */
+  public static Optional<Boolean> isMarkedAsChannel(ConversationState state) {
+    View view = state.view();
+    return view.rename()
+        .map(Control.Rename::sealed)
+        .or(
+            () ->
+                view.keyring()
+                    .founding()
+                    .or(() -> stored(view, state.store()))
+                    .map(Keyring.Founding::sealed))
+        .map(Sealing::marksChannel);
+  }
+
+  /**
+   * The title that a user knows who has read through an index, with their own later changes. Empty
+   * if they have read nothing, or the device cannot read that title.
+   */
+  public static Optional<String> asSeenAt(long seen, ConversationState state) {
+    View view = state.view();
+    if (seen == 0 && view.access().charter().restored().isEmpty()) {
+      return Optional.empty();
+    }
+    if (view.rename().isPresent()) {
+      for (RosterStep step : view.roster().steps().reversed()) {
+        if (step.control() instanceof Control.Rename rename
+            && (step.index() <= seen || step.sender().equals(state.user()))) {
+          return Sealing.openTitle(view.keyring().keys(), rename);
+        }
+      }
+    }
+    return Optional.of(view.keyring().title())
+        .filter(it -> !it.isEmpty() && !view.awaitsEarlierTitle());
   }
 
   /** Whether the title is locked, and may have a length in bytes that passes the test. */

@@ -21,9 +21,6 @@ import org.chainmail.protocol.Encoder;
 record ClockErrors(Optional<Long> latest, List<Earlier> earlier) {
   private static final String NOTE = "clock-errors";
 
-  /** For sends whose error was not known: how fast the clock can have been at most. */
-  private static final String BOUNDS = "clock-bounds";
-
   private static final long NEGLIGIBLE_MILLIS = 1000;
 
   /** The sends that were still pending when the error changed. */
@@ -38,13 +35,8 @@ record ClockErrors(Optional<Long> latest, List<Earlier> earlier) {
   }
 
   /** Before a new send is stored. */
-  static void onWriting(Optional<Long> error, long mostMillis, DeviceStore store) {
-    record(NOTE, error, store);
-    record(BOUNDS, Optional.of(mostMillis).filter(_ -> error.isEmpty()), store);
-  }
-
-  private static void record(String note, Optional<Long> error, DeviceStore store) {
-    ClockErrors known = in(note, store);
+  static void onWriting(Optional<Long> error, DeviceStore store) {
+    ClockErrors known = in(store);
     if (error.isPresent() == known.latest.isPresent()
         && Math.abs(error.orElse(0L) - known.latest.orElse(0L)) <= NEGLIGIBLE_MILLIS) {
       return;
@@ -61,15 +53,11 @@ record ClockErrors(Optional<Long> latest, List<Earlier> earlier) {
     }
     kept.add(new Earlier(known.latest, List.copyOf(unlisted)));
     kept.removeIf(each -> each.sends.isEmpty());
-    store.putNote(note, writeError(error, new Encoder()).list(kept, Earlier::write).toBytes());
+    store.putNote(NOTE, writeError(error, new Encoder()).list(kept, Earlier::write).toBytes());
   }
 
   static Optional<Long> at(SendId send, DeviceStore store) {
-    return in(NOTE, store).of(send);
-  }
-
-  static Optional<Long> atMost(SendId send, DeviceStore store) {
-    return in(BOUNDS, store).of(send);
+    return in(store).of(send);
   }
 
   private Optional<Long> of(SendId send) {
@@ -80,9 +68,9 @@ record ClockErrors(Optional<Long> latest, List<Earlier> earlier) {
         .orElse(latest);
   }
 
-  private static ClockErrors in(String note, DeviceStore store) {
+  private static ClockErrors in(DeviceStore store) {
     return store
-        .note(note, in -> new ClockErrors(readError(in), in.list(Earlier::read)))
+        .note(NOTE, in -> new ClockErrors(readError(in), in.list(Earlier::read)))
         .orElse(new ClockErrors(Optional.empty(), List.of()));
   }
 

@@ -111,6 +111,14 @@ public final class ConditionCheck {
                     || (it instanceof Condition.About && !it.equals(NO_PATIENT)));
   }
 
+  void stop(Outgoing send, Refusal why) {
+    // A run's copy does not know that it has left.
+    Outgoing stored = state.store().outgoing(send.id());
+    if (stored != null && outcomes.stop(stored, why)) {
+      onStopped.run();
+    }
+  }
+
   private Verdict enforce(Outgoing send) {
     // A device that has only changed nodes sends before its sync, but not what rests on a
     // condition.
@@ -118,11 +126,7 @@ public final class ConditionCheck {
         !gap.isSynced() && !send.conditions().stream().allMatch(NO_PATIENT::equals);
     Verdict verdict = awaitsSync ? Verdict.WAITS : judge.judge(send, state);
     if (verdict.refusal != null) {
-      // A run's copy does not know that it has left.
-      Outgoing stored = state.store().outgoing(send.id());
-      if (stored != null && outcomes.stop(stored, verdict.refusal)) {
-        onStopped.run();
-      }
+      stop(send, verdict.refusal);
     } else if (!verdict.goes) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
     }

@@ -43,7 +43,7 @@ record ForgottenEntries(List<StoredEntry> stored, boolean whole) {
     return new ForgottenEntries(own(state, indexes(state).minus(Spans.of(0, oldest - 1))), whole);
   }
 
-  private static List<StoredEntry> own(ConversationState state, Spans indexes) {
+  static List<StoredEntry> own(ConversationState state, Spans indexes) {
     List<StoredEntry> own = new ArrayList<>();
     for (Spans.Span span : indexes.list()) {
       for (long from = span.from(); from <= span.through(); from += PAGE_ENTRIES) {

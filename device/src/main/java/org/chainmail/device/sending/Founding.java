@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.device.chain.Seats;
@@ -44,5 +45,23 @@ public record Founding(String title, EpochKey key, Control.Found draft) {
             List.copyOf(seats.values()), key.commitment(), sealed, conversation.predecessor());
     Seats.requireValid(draft);
     return new Founding(conversation.title(), key, draft);
+  }
+
+  /** The same, in a record by which a copy of the device can tell the id that it was sent under. */
+  public Founding under(SendId id, RandomGenerator secrets) {
+    byte[] sealed = Sealing.labelled(key, draft.sealed(), labelOf(id).high(), secrets);
+    return new Founding(
+        title,
+        key,
+        new Control.Found(draft.members(), draft.commitment(), sealed, draft.predecessor()));
+  }
+
+  /** What stands for an id in the store of a copy that has met the record, until it is repeated. */
+  static SendId labelOf(SendId id) {
+    return new SendId(id.next().high(), 0);
+  }
+
+  static SendId labelOf(Control.Found record) {
+    return new SendId(Sealing.labelOf(record.sealed()), 0);
   }
 }

@@ -71,7 +71,8 @@ final class Lapses {
     boolean displaced =
         Seam.before(state.view(), state.store()).filter(Seam::goesOnElsewhere).isPresent();
     reset();
-    for (Outgoing send : sends) {
+    for (Outgoing stored : sends) {
+      Outgoing send = outcomes.ages.onOwnClock(stored);
       long leftMillis = leftMillis(send);
       if (send.intent() instanceof Outgoing.Post post
           && post.strict()

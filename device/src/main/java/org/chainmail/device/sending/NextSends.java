@@ -2,6 +2,8 @@ package org.chainmail.device.sending;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -50,11 +52,26 @@ final class NextSends {
   /** A run ends with its first file, so later ones can wait. */
   private List<Outgoing> untilMissingFile(List<Outgoing> sends) {
     int first = Iterables.indexOf(sends, send -> send.stopReason() == null && hasFile(send));
-    return first < 0
-            || sends.getFirst().stopReason() != null
-            || events.hasFiles(((Outgoing.Post) sends.get(first).intent()).chunks())
-        ? sends
-        : sends.subList(0, first);
+    if (first < 0 || sends.getFirst().stopReason() != null) {
+      return sends;
+    }
+    Outgoing.Post post = (Outgoing.Post) sends.get(first).intent();
+    if (!events.hasFiles(post.chunks())) {
+      return sends.subList(0, first);
+    }
+    if (!onlyKeepsItsFile(post) && events.isAnyFileGone(post.chunks())) {
+      conditions.stop(sends.get(first), Refusal.FILE_GONE);
+      return List.of();
+    }
+    return sends;
+  }
+
+  /** A restore that has lost a message's file must not keep its words from being corrected. */
+  private static boolean onlyKeepsItsFile(Outgoing.Post post) {
+    return Content.in(post.payload())
+        .flatMap(Content::version)
+        .filter(it -> !it.choosesFile())
+        .isPresent();
   }
 
   /**

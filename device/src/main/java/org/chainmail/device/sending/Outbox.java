@@ -42,6 +42,9 @@ public final class Outbox {
     /** Runs once a restore can no longer undo the entry, if it is of a kind that needs that. */
     void onceWitnessed(long index, Runnable then);
 
+    /** Runs once the device has caught up, and has asked for any key that it lacks. */
+    void onceKeysAreSought(Runnable then);
+
     /** False while a new successor waits for the witness to know of it. It is then reviewed. */
     boolean isFoundingWitnessed();
 
@@ -50,6 +53,9 @@ public final class Outbox {
 
     /** Whether a message may cite these chunks here. If not, the outbox is woken later. */
     boolean hasFiles(List<Hash> chunks);
+
+    /** Whether one has then proved to be nowhere. Only in a successor can the relay not tell. */
+    boolean isAnyFileGone(List<Hash> chunks);
   }
 
   /** A send that waits for another part of the ward looks again, so that no part need wake it. */

@@ -15,6 +15,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An id names one request. A repeat gets the first one's outcome, and anything else is an error.
@@ -22,6 +23,42 @@ import org.chainmail.protocol.Control;
 public record Repeats(DeviceStore store) {
   public static final String ID_USED =
       "that id belongs to another request, so this one was not sent";
+
+  public static final String CANNOT_COMPARE =
+      "that id belongs to a saved message that is erased, or that this device cannot read yet, so it cannot tell whether this is the same. Nothing more was sent";
+
+  /** The send under an id, which may be a founding that only another copy of the device made. */
+  public @Nullable Outgoing recallFounding(SendId id) {
+    Outgoing met = store.outgoing(Founding.labelOf(id));
+    if (met != null && store.outgoing(id) == null) {
+      long at = met.writtenAtMillis();
+      store.put(
+          new Outgoing(id, met.conversation(), met.intent(), at, at, true, null, met.outcome()));
+    }
+    return store.outgoing(id);
+  }
+
+  /**
+   * Where the message under an id was saved, if it cannot be read there. A remark needs no reading,
+   * since its id follows from what it says.
+   */
+  public Optional<Outcome.Saved> unreadable(SendId id, Payload asked) {
+    Outgoing earlier = store.outgoing(id);
+    return earlier != null
+            && earlier.outcome() instanceof Outcome.Saved saved
+            && (earlier.isEmpty() || earlier.intent() instanceof Outgoing.Post)
+            && !Content.isRemark(asked)
+            && sentUnder(id).isEmpty()
+        ? Optional.of(saved)
+        : Optional.empty();
+  }
+
+  /** Why a message must not get the outcome that its id has. */
+  public Optional<String> objectionTo(SendId id, Payload asked) {
+    return isTakenByAnother(id, asked)
+        ? Optional.of(ID_USED)
+        : unreadable(id, asked).map(_ -> CANNOT_COMPARE);
+  }
 
   /** Empty if the id is unused, or its message has been dismissed or erased. */
   public Optional<Payload> sentUnder(SendId id) {
@@ -42,18 +79,18 @@ public record Repeats(DeviceStore store) {
     return Optional.empty();
   }
 
+  /** For a request that is no message. */
   public boolean isTakenByAnother(SendId id, Outgoing.Intent asked) {
     Outgoing earlier = store.outgoing(id);
     if (earlier == null) {
       return false;
     }
-    if (asked instanceof Outgoing.Post post) {
-      return isTakenByAnother(id, post.payload());
-    }
-    return earlier.isEmpty() ? sentUnder(id).isPresent() : !isSame(earlier.intent(), asked);
+    return earlier.isEmpty()
+        ? earlier.outcome() instanceof Outcome.Saved
+        : !isSame(earlier.intent(), asked);
   }
 
-  public boolean isTakenByAnother(SendId id, Payload asked) {
+  private boolean isTakenByAnother(SendId id, Payload asked) {
     Outgoing earlier = store.outgoing(id);
     return earlier != null
         && sentUnder(id)
@@ -72,7 +109,7 @@ public record Repeats(DeviceStore store) {
   }
 
   /** A change is worded for the conversation as it stands, which the first may have altered. */
-  private static boolean isSame(Outgoing.Intent earlier, Outgoing.Intent asked) {
+  static boolean isSame(Outgoing.Intent earlier, Outgoing.Intent asked) {
     return switch (earlier) {
       case Outgoing.Post _ -> false;
       case Outgoing.Retitle(String title) ->

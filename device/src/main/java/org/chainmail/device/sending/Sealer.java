@@ -4,11 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
@@ -274,11 +272,8 @@ final class Sealer {
           || (post.strict() && !run.entries.isEmpty())) {
         return;
       }
-      Letter letter = outcomes.letterOf(send, post, isDateUnchecked(send));
       run.add(
-          Kind.MESSAGE,
-          key.commitment(),
-          MessageBody.seal(key, state.id(), state.device(), letter, state.steps().secrets()));
+          Kind.MESSAGE, key.commitment(), outcomes.seal(send, post, key, isDateUnchecked(send)));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

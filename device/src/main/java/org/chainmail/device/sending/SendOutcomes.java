@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Notice;
@@ -19,9 +20,11 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.DeviceStore;
@@ -36,6 +39,8 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
@@ -48,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  * holds it, and refused only if it never left the device or that chain shows that it cannot land.
  */
 final class SendOutcomes {
+  private static final String LAST_VOID = "last-void/";
   private static final int MOST_WAITING = 100_000;
   private static final Duration OWN_EXPIRY = Duration.ofDays(365);
 
@@ -69,6 +75,7 @@ final class SendOutcomes {
   private final DeviceStore store;
   private final Wakes.Duties duties;
   private final AuthorityClock clock;
+  final SendAges ages;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
   SendOutcomes(ConversationState state, Task task, Outbox.Events events, SendingServices services) {
@@ -78,6 +85,7 @@ final class SendOutcomes {
     this.task = task;
     this.events = events;
     store = state.store();
+    ages = new SendAges(state.steps(), store, clock);
   }
 
   Arming armingOf(Run run) {
@@ -106,39 +114,37 @@ final class SendOutcomes {
         || (send.intent() instanceof Outgoing.Post && CopiedStore.isBehind(store));
   }
 
-  /** How far the device's clock may have been set back since it was written. */
+  /** How far the device's clock is known to have been set back since it was written. */
   long clockSetBackMillis(Outgoing send) {
-    AuthorityClock.Reading now = clock.read();
-    if (!isInherited(send)) {
-      return tickets.get(send.id()).getFirst().clock.settingMillis() - now.settingMillis();
-    }
-    Optional<Long> then = ClockErrors.at(send.id(), store);
-    boolean seemsUnwritten =
-        state.steps().wallMillis() < send.writtenAtMillis() - UNMEASURED_MILLIS;
-    return (seemsUnwritten
-            ? then.or(() -> ClockErrors.atMost(send.id(), store))
-            : then.filter(_ -> now.errorMillis().isPresent()))
-        .map(error -> error - clock.now().errorMillis())
-        .orElse(0L);
+    return isInherited(send)
+        ? ages.setBackMillis(send)
+        : tickets.get(send.id()).getFirst().clock.settingMillis() - clock.read().settingMillis();
   }
 
-  Letter letterOf(Outgoing send, Outgoing.Post post, boolean dateUnchecked) {
-    return new Letter(
-        send.id(),
-        dateOf(send),
-        post.seen(),
-        post.skipped(),
-        post.missedBeforeRestore(),
-        dateUnchecked,
-        post.payload());
+  byte[] seal(Outgoing send, Outgoing.Post post, EpochKey key, boolean dateUnchecked) {
+    Letter letter =
+        new Letter(
+            send.id(),
+            dateOf(send),
+            post.seen(),
+            post.skipped(),
+            post.missedBeforeRestore(),
+            dateUnchecked,
+            post.payload());
+    Outgoing.Stamp stamp = send.stamp();
+    return stamp == null
+        ? MessageBody.seal(key, state.id(), state.device(), letter, state.steps().secrets())
+        : MessageBody.seal(key, state.id(), state.device(), letter, stamp.secret());
   }
 
   /** When it was written, by the authority's clock. */
   private long dateOf(Outgoing send) {
-    return send.writtenAtMillis()
-        - (isInherited(send)
-            ? ClockErrors.at(send.id(), store).orElseGet(() -> clock.now().errorMillis())
-            : clock.errorAt(tickets.get(send.id()).getFirst().clock));
+    long setBack = clockSetBackMillis(send);
+    if (setBack <= UNMEASURED_MILLIS && !isInherited(send)) {
+      return send.writtenAtMillis() - clock.errorAt(tickets.get(send.id()).getFirst().clock);
+    }
+    long inferred = clock.now().errorMillis() + (setBack > UNMEASURED_MILLIS ? setBack : 0);
+    return send.writtenAtMillis() - ClockErrors.at(send.id(), store).orElse(inferred);
   }
 
   void countSignature(SendId send) {
@@ -165,8 +171,7 @@ final class SendOutcomes {
       return;
     }
     long now = state.steps().wallMillis();
-    ClockErrors.onWriting(
-        reading.errorMillis().stream().boxed().findAny(), now - clock.provenMillis(), store);
+    ClockErrors.onWriting(reading.errorMillis().stream().boxed().findAny(), store);
     send =
         new Outgoing(
             id,
@@ -177,7 +182,8 @@ final class SendOutcomes {
             false,
             null,
             Outcome.PENDING,
-            conditions);
+            conditions,
+            ages.newStamp());
     store.put(send);
 
     state.markChanged();
@@ -215,6 +221,9 @@ final class SendOutcomes {
 
   /** In the step in which the run first leaves. A crash before then leaves no doubt of its fate. */
   void expose(Run run) {
+    if (run.entries.getFirst().header().kind() == Kind.VOID) {
+      store.putNote(LAST_VOID + state.id(), new Encoder().u64(run.firstSeq()).toBytes());
+    }
     Iterator<Header> messages =
         run.entries.stream().map(Entry::header).filter(it -> it.kind() == Kind.MESSAGE).iterator();
     for (Outgoing sealed : run.sends) {
@@ -316,12 +325,19 @@ final class SendOutcomes {
     }
     Outgoing landed = first;
     if (first != null && !isCarriedBy(first, entry)) {
-      landed = isAlreadySaved(stored) || mayBeChore(entry) ? null : supersedeUpTo(stored);
+      landed =
+          isAlreadySaved(stored) || mayBeChore(entry) || isVoidFromThisStore(entry)
+              ? null
+              : supersedeUpTo(stored);
     }
     if (landed != null) {
       onSaved(landed, stored, receipt);
-    } else if (kind != Kind.FOUND) {
+    } else if (kind == Kind.FOUND) {
+      recall(
+          Founding.labelOf((Control.Found) Control.of(entry)), Control.of(entry), stored, receipt);
+    } else {
       ForgottenEntries.add(state, stored.index());
+      new UnclaimedChanges(state).add(stored);
       recallId(stored, receipt);
     }
   }
@@ -342,12 +358,15 @@ final class SendOutcomes {
     if (known != null && waitsInLaterPart && saysOtherwise(stored, known)) {
       store.put(known.settled(new Outcome.Refused(Refusal.ID_USED)));
     } else if (known == null || waitsInLaterPart) {
-      long now = state.steps().wallMillis();
-      Outcome saved = new Outcome.Saved(stored.index(), stored.hash(), receipt);
-      Outgoing.Intent nothing = new Outgoing.Change(new Control.Voided());
-      store.forget(id);
-      store.put(new Outgoing(id, state.id(), nothing, now, now, true, null, saved));
+      recall(id, new Control.Voided(), stored, receipt);
     }
+  }
+
+  private void recall(SendId id, Control what, StoredEntry stored, Receipt receipt) {
+    long now = state.steps().wallMillis();
+    Outcome saved = new Outcome.Saved(stored.index(), stored.hash(), receipt);
+    store.forget(id);
+    store.put(new Outgoing(id, state.id(), new Outgoing.Change(what), now, now, true, null, saved));
   }
 
   /** Whether the entry has the send's id, but another copy of the device gave it other words. */
@@ -360,7 +379,35 @@ final class SendOutcomes {
             .isPresent();
   }
 
+  /** Whether the entry may have other words than this process was given under the same id. */
+  private boolean cannotCompare(StoredEntry stored, Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post
+        && !post.bodies().contains(stored.entry().header().bodyHash())
+        && !isInherited(send)
+        && !Content.isRemark(post.payload())
+        && state.open(stored.entry()).isEmpty();
+  }
+
+  /** Its fate is unknown meanwhile, and stays so if no key comes or the entry is erased. */
+  private void compareLater(Outgoing send, StoredEntry stored, Receipt receipt) {
+    store.put(send.settled(Outcome.UNKNOWN));
+    List<Ticket> held = tickets.removeAll(send.id());
+    events.onceKeysAreSought(
+        () -> {
+          tickets.putAll(send.id(), held);
+          if (cannotCompare(stored, send)) {
+            abandon(send);
+          } else {
+            onSaved(send, stored, receipt);
+          }
+        });
+  }
+
   private void onSaved(Outgoing send, StoredEntry stored, Receipt receipt) {
+    if (cannotCompare(stored, send)) {
+      compareLater(send, stored, receipt);
+      return;
+    }
     if (saysOtherwise(stored, send)) {
       refuse(send, Refusal.ID_USED);
       return;
@@ -370,6 +417,14 @@ final class SendOutcomes {
         && !(post.payload().type().equals(Payload.TEXT) && post.chunks().isEmpty())) {
       duties.onPosted(state.view(), stored, send.id(), post);
     }
+  }
+
+  /** Two processes may each void one send, and the second void then finds it refused already. */
+  private boolean isVoidFromThisStore(Entry entry) {
+    return entry.header().kind() == Kind.VOID
+        && store
+            .note(LAST_VOID + state.id(), Decoder::u64)
+            .equals(Optional.of(entry.header().seq()));
   }
 
   /** A device adds a rota's people and repeats what a restore lost, and may then have crashed. */
@@ -439,12 +494,24 @@ final class SendOutcomes {
                   .orElse(true);
       case Outgoing.Post post ->
           send.id().equals(MessageBody.sendId(entry))
-              || post.bodies().contains(entry.header().bodyHash());
+              || post.bodies().contains(entry.header().bodyHash())
+              || isErasedBodyOf(send, post, entry);
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()
               && Arrays.equals(control.encode(), asQueued(Control.of(entry)).encode());
     };
+  }
+
+  /** Another copy of the device, which had the send's secret too, sealed it as this one would. */
+  private boolean isErasedBodyOf(Outgoing send, Outgoing.Post post, Entry entry) {
+    EpochKey key = state.view().keyring().keys().get(entry.header().epoch());
+    return entry.isErased()
+        && key != null
+        && isInherited(send)
+        && Stream.of(false, true)
+            .map(dateUnchecked -> Hash.digest(seal(send, post, key, dateUnchecked)))
+            .anyMatch(entry.header().bodyHash()::equals);
   }
 
   private static Control asQueued(Control sealed) {
@@ -560,17 +627,7 @@ final class SendOutcomes {
   }
 
   private Outgoing handOver(SendOutcomes next, Outgoing send, Outgoing.Intent intent) {
-    Outgoing moved =
-        new Outgoing(
-            send.id(),
-            next.state.id(),
-            intent,
-            send.writtenAtMillis(),
-            send.expiresAtMillis(),
-            false,
-            send.stopReason(),
-            Outcome.PENDING,
-            send.conditions());
+    Outgoing moved = send.movedTo(next.state.id(), intent);
     store.forget(send.id());
     store.put(moved);
     for (Ticket ticket : tickets.removeAll(send.id())) {
@@ -664,8 +721,24 @@ final class SendOutcomes {
   }
 
   private void settle(Outgoing send, Outcome outcome) {
-    if (outcome instanceof Outcome.Refused && hasUnknownBody(send)) {
-      abandon(send);
+    if (outcome instanceof Outcome.Refused(Refusal why)
+        && why != Refusal.ID_USED
+        && hasUnknownBody(send)) {
+      // The key may have come only after the erased entry.
+      Spans since =
+          Spans.of(
+              Math.max(state.view().origin().oldest(), ((Outgoing.Post) send.intent()).seen()),
+              state.view().head().index());
+      ForgottenEntries.own(state, since).stream()
+          .filter(it -> isCarriedBy(send, it.entry()))
+          .findFirst()
+          .ifPresentOrElse(
+              it ->
+                  settle(
+                      send,
+                      new Outcome.Saved(
+                          it.index(), it.hash(), Objects.requireNonNull(state.view().receipt()))),
+              () -> abandon(send));
       return;
     }
     if (outcome instanceof Outcome.Refused

@@ -15,6 +15,7 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
+import org.chainmail.device.host.MonotonicClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class Steps {
   private long earliestMillis = Long.MAX_VALUE;
 
   private long timersSet;
+  private @Nullable MonotonicClock longestClock;
   private boolean inStep;
   private boolean inEffects;
   private volatile @Nullable ChainmailException ended;
@@ -101,6 +103,15 @@ public final class Steps {
   /** By the device's own clock, which may be wrong. */
   public long wallMillis() {
     return wallMillis;
+  }
+
+  /** The machine's, or else one that ends with this process. */
+  public MonotonicClock longestClock() {
+    if (longestClock == null) {
+      longestClock =
+          host.machineClock().orElseGet(() -> new MonotonicClock(secrets().nextLong(), 0));
+    }
+    return longestClock;
   }
 
   public RandomGenerator secrets() {

@@ -293,6 +293,7 @@ class FoundBySimulationTest extends SimulatedWard {
                     Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
     settle();
     doctor.backUp();
+    doctor.run(_ -> doctor.changeSecretOf(id)); // As if an earlier release had queued it.
     doctor.run(DeviceCore::resume);
     settle();
     change(sister, new Control.Erase(2));

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -15,9 +18,12 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
@@ -167,15 +173,13 @@ class RepeatedRequestsTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the wards of that name")
-  void norAFounding() {
+  void aCopyDoesNotRepeatAFounding() {
     NewConversation bed = NewConversation.of("Bed 4", List.of(nurse.user()));
     for (int i = 0; i < 2; i++) {
       Founding founding = Founding.of(bed, doctor.certificate(), new Random(i));
       doctor.run(it -> it.found(founding, ID, SendWatcher.NONE));
       settle();
       restart(true);
-      settle();
     }
 
     List<Summary> named = now(nurse, it -> it.conversationsTitledLike("Bed 4"));
@@ -183,7 +187,6 @@ class RepeatedRequestsTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what the other words are told")
   void otherWordsUnderTheIdOfAMessageThatCannotBeReadAreAnError() {
     request(Request.SEND, ID, "give insulin");
     settle();
@@ -191,7 +194,58 @@ class RepeatedRequestsTest extends RestorableWard {
     request(Request.SEND, ID, "stop insulin");
     settle();
 
-    assertThat(failures).as("what the other words are told").containsExactly(Repeats.ID_USED);
+    assertThat(failures)
+        .as("what the other words are told")
+        .containsExactly(Repeats.CANNOT_COMPARE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyComparesWordsOnceItHasTheKeyThatTheOriginalUsed(boolean same) {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    queueInACopy(same ? "give insulin" : "stop insulin");
+
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    assertThat(outcomes).hasSize(2);
+    assertThat(outcomes.getLast()).isInstanceOf(same ? Outcome.Saved.class : Outcome.Refused.class);
+  }
+
+  @Test
+  void aCopyDoesNotSeatAgainSomeoneWhoHasSinceBeenRemoved() {
+    UserId agency = enrol("agency").user();
+    settle();
+    List<Control.Seat> seat = List.of(new Control.Seat(agency, false));
+    repeatInACopy(
+        (it, id) -> it.changeMembers(List.of(), seat, id, SendWatcher.NONE),
+        () -> change(sister, new Control.Members(List.of(agency), List.of())));
+  }
+
+  @Test
+  void norDoesItGiveABedItsLastPatientAgain() {
+    BiConsumer<ConversationCore, SendId> clear =
+        (it, id) -> it.tag(Optional.empty(), id, SendWatcher.NONE);
+    repeatInACopy(
+        (it, id) -> it.tag(Optional.of(new Patient("Ada Osei", "123")), id, SendWatcher.NONE),
+        () -> sister.run(it -> clear.accept(it.conversation(ward), it.newSendId())));
+  }
+
+  private void repeatInACopy(BiConsumer<ConversationCore, SendId> change, Runnable undo) {
+    Function<SendId, Outcome> outcomeUnder =
+        id -> {
+          doctor.run(
+              it -> change.accept(it.conversation(ward).requiring(new Condition.NoRepeat()), id));
+          settle();
+          return now(doctor, it -> it.outcome(id).orElseThrow());
+        };
+    assertThat(outcomeUnder.apply(ID)).isInstanceOf(Outcome.Saved.class);
+    undo.run();
+    settle();
+    restart(true);
+
+    assertThat(outcomeUnder.apply(ID)).isEqualTo(new Outcome.Refused(Refusal.MAY_BE_A_REPEAT));
+    assertThat(outcomeUnder.apply(ID.next())).isInstanceOf(Outcome.Saved.class);
   }
 
   private void queueInACopy(String words) {

@@ -60,13 +60,16 @@ class SendingAfterRestoreTest extends DisasterWard {
         .contains("cannot tell", "Look there before you repeat", "stop dose");
   }
 
-  @Test
-  @KnownIssue(failsAt = "what the copy says of it")
-  void aCopyOfAFolderKnowsThatItsSendLandedThoughItHasBeenErased() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfAFolderKnowsThatItsSendLandedThoughItHasBeenErased(boolean underALaterKey) {
     suspend(doctor);
     SendId id = queue(doctor, "stop dose");
     settle();
     doctor.backUp();
+    if (underALaterKey) {
+      change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    }
     wake(doctor);
     long index = ((Outcome.Saved) fateOf(doctor, id)).index();
     doctor.machine().kill();

@@ -21,6 +21,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
@@ -29,12 +30,15 @@ import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Extent;
 import org.junit.jupiter.api.Test;
 
 /** A message has one line of versions, and one reading spans all the parts of a conversation. */
 class VersionsTest extends RestorableWard {
+  private static final Patient ADA = new Patient("Ada Osei", "123");
+
   VersionsTest() {
     super(1);
   }
@@ -50,6 +54,27 @@ class VersionsTest extends RestorableWard {
 
     assertThat(held(nurse, "no, this one").text())
         .contains("[urgent] [corrects #2] [replies to #1] [file right, 1 bytes] no, this one");
+  }
+
+  @Test
+  void aReplyInAnUntaggedWardIsAboutThePatientOfItsQuestion() {
+    post(nurse, Content.of("insulin?").about(ADA));
+
+    post(
+        doctor,
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, held(doctor, "insulin?"))));
+
+    assertThat(held(nurse, "10 units").content().flatMap(Content::patient)).contains(ADA);
+  }
+
+  @Test
+  void theLongestTextGoesThoughItLeavesNoRoomToNameThePatient() {
+    sister.run(it -> it.conversation(ward).tag(Optional.of(ADA), it.newSendId(), SendWatcher.NONE));
+    settle();
+
+    send(doctor, "x".repeat(Limits.TEXT_BYTES));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -19,13 +20,15 @@ import org.chainmail.client.content.Extension;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
+import org.chainmail.client.primitives.Aead;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.device.sending.Founding;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 
@@ -107,24 +110,19 @@ class WholeAudienceTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the reply")
   void aDeviceThatCanGetNoKeyDoesNotReplyToANotice() {
     switchOff(sister, doctor, nurse);
     SimulatedDevice phone = enrol("nurse");
     settle();
 
-    send(phone, "Which lifts?");
-    world.runFor(Duration.ofMinutes(1));
-
-    assertThat(outcomes).as("the reply").noneMatch(Outcome.Saved.class::isInstance);
+    assertThat(failureToReply(phone, ward)).hasMessageContaining("only notices");
   }
 
   @Test
-  @KnownIssue(failsAt = "the message with that file")
   void aRestoredWardRefusesAFileThatWasUploadedToAnother() {
     ConversationId chat = await(doctor, (it, result) -> it.chatWith(nurse.user(), result));
     OutgoingFile scan = new OutgoingFile("k.txt", "text/plain", Payload.utf8("6.9"));
-    Attachment file = await(doctor, (it, result) -> it.upload(chat, scan, result));
+    Attachment file = await(nurse, (it, result) -> it.upload(chat, scan, result));
     restoreNewestPart();
 
     post(doctor, Content.of("see this").with(file).with(Extension.of("notice", new byte[16])));
@@ -132,7 +130,61 @@ class WholeAudienceTest extends RestorableWard {
 
     assertThat(outcomes)
         .as("the message with that file")
-        .noneMatch(Outcome.Saved.class::isInstance);
+        .containsExactly(new Outcome.Refused(Refusal.FILE_GONE));
+  }
+
+  @Test
+  void butTakesOneThatItsSenderCanCopyThere() {
+    ConversationId chat = await(doctor, (it, result) -> it.chatWith(nurse.user(), result));
+    OutgoingFile scan = new OutgoingFile("k.txt", "text/plain", Payload.utf8("6.9"));
+    Attachment file = await(doctor, (it, result) -> it.upload(chat, scan, result));
+    restoreNewestPart();
+
+    post(doctor, Content.of("see this").with(file).with(Extension.of("notice", new byte[16])));
+    settle();
+
+    byte[] fetched =
+        await(sister, (it, result) -> it.conversation(ward).chunks().download(file, result));
+    assertThat(fetched).asString().isEqualTo("6.9");
+  }
+
+  @Test
+  void aKeylessDeviceDoesNotReplyInAChannelOfAnEarlierReleaseOnceANoticeHasBeenPosted() {
+    Board board = new Board("Porters", "0123abcd");
+    Founding made =
+        Founding.of(
+            NewConversation.of(board.titleOf(1), List.of(nurse.user())),
+            sister.certificate(),
+            new Random(1));
+    byte[] key = made.key().write(new Encoder()).toBytes();
+    byte[] use = Payload.utf8("chainmail/1/sealed-epoch\0");
+    byte[] unmarked =
+        Aead.seal(
+            key, use, Aead.open(key, use, made.draft().sealed()).orElseThrow(), new Random(2));
+    Control.Found old =
+        new Control.Found(
+            made.draft().members(), made.draft().commitment(), unmarked, Optional.empty());
+    sister.run(
+        it ->
+            it.found(
+                new Founding(made.title(), made.key(), old), it.newSendId(), SendWatcher.NONE));
+    settle();
+    sister.run(it -> it.boards().post(board, it.newSendId(), "The lifts are out"));
+    settle();
+    ConversationId channel = now(nurse, it -> it.conversationsNamed(made.title()).getFirst().id());
+    switchOff(sister, doctor, nurse);
+    SimulatedDevice phone = enrol("nurse");
+    settle();
+
+    assertThat(failureToReply(phone, channel)).hasMessageContaining("only notices");
+  }
+
+  private Throwable failureToReply(SimulatedDevice reader, ConversationId channel) {
+    Payload reply = Payload.ofText("Which lifts?");
+    return now(
+        reader,
+        it ->
+            catchThrowable(() -> it.conversation(channel).send(reply, PATIENT, SendWatcher.NONE)));
   }
 
   private void foundSecondChannel() {

@@ -245,6 +245,13 @@ public final class SimulatedDevice implements Program {
     return Revocations.certificatesIn(Objects.requireNonNull(host).store());
   }
 
+  /** Inside a step: makes a pending send one whose body no other copy of the store can tell. */
+  public void changeSecretOf(SendId id) {
+    DeviceStore store = Objects.requireNonNull(host).store();
+    store.put(
+        Objects.requireNonNull(store.outgoing(id)).stamped(new Outgoing.Stamp(0, 0, Hash.ZERO)));
+  }
+
   public Optional<RootKey> pinnedRoot() {
     return RootPin.in(Objects.requireNonNull(host).store());
   }

@@ -17,4 +17,7 @@ and the relay could still defeat it, since that is where a device learns the aut
 
 **Cost.** The witness learns which roles a device has had to do with, as it already could from their conversations.
 
-**Left.** The relay can delay a handover by a round of 5 s, or for as long as the witness is down. In a list of roles that the device has never written to, the holder is the relay's word.
+**Without a witness.** From level 3, a device that has reached none for a minute asks the authority about the roles that it knows, and again about each minute. Nothing waits for that, unlike in the first attempt.
+It costs the authority a request a minute from each such device, while every witness is down. `HiddenHandoverTest.soTheyDoWhileTheWitnessIsDown` shows it, and allows two minutes.
+
+**Left.** The relay can delay a handover by a round of 5 s, or for as long as the device reaches neither a witness nor the authority, whose address it has from the relay. In a list of roles that the device has never written to, the holder is the relay's word.

@@ -214,6 +214,7 @@ final class Desk {
           GO_OFF_DUTY,
           SUMMONS_OF,
           OWN_SUMMONSES,
+          DUTIES_OF,
           TIMETABLES,
           KIND_NOT_SET ->
           throw new AuthorityRefusal("this release takes no such request from " + peer);

@@ -74,7 +74,7 @@ final class PagerDesk implements AutoCloseable {
 
   static boolean serves(AuthorityRequest request, Certificate peer) {
     return switch (request.getKindCase()) {
-      case MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES -> peer.role() == Role.DEVICE;
+      case MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES, DUTIES_OF -> peer.role() == Role.DEVICE;
       case ATTENTION_AFTER -> peer.role() == Role.RELAY;
       case ATTENTION_BACK -> peer.role() == Role.RELAY || peer.role() == Role.DEVICE;
       case TIMETABLES -> peer.role() == Role.OPERATOR;
@@ -96,6 +96,8 @@ final class PagerDesk implements AutoCloseable {
           reply.setSummonsReport(
               waker.summoner().report(asker, Protos.hash(request.getSummonsOf())));
       case OWN_SUMMONSES -> reply.setSummonses(waker.summoner().calling(asker));
+      case DUTIES_OF ->
+          reply.setDecreed(authority.directory().decrees().dutiesOf(request.getDutiesOf()));
       case TIMETABLES -> reply.setTimetables(timekeeper.cover());
       default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
     };

@@ -118,7 +118,9 @@ final class TeamCallCommand extends DeviceAction {
               .teamCall(id)
               .get()
               .orElseThrow(
-                  () -> new CommandFailure("Ten later team calls have taken this one's place."));
+                  () ->
+                      new CommandFailure(
+                          "This team call can no longer be watched. Read each role's conversation."));
       for (TeamCall.Leg leg : call.legs()) {
         if (!describe(leg).equals(told.put(leg.role(), describe(leg)))) {
           onChange.accept(leg);

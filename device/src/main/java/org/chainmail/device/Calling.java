@@ -3,6 +3,7 @@ package org.chainmail.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -12,14 +13,17 @@ import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Place;
+import org.chainmail.client.content.Version;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.content.Repliers;
 import org.chainmail.device.sending.Called;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 
 /** Works out whom one of this device's saved messages wakes, and which calls it opens or ends. */
@@ -31,11 +35,13 @@ record Calling(
     Content content,
     Level level) {
   private static final int MOST_EARLIER_VERSIONS = 16;
+  private static final int ENTRIES_SEARCHED = 1000;
 
   /** Whether there can be anything to tell the authority. */
   boolean matters() {
     return content.urgent()
         || content.corrects().isPresent()
+        || content.answers().isPresent()
         || content.isAcknowledgement()
         || !content.mentioned().isEmpty()
         || !content.cites().map(called::passedOn).orElse(List.of()).isEmpty();
@@ -120,10 +126,31 @@ record Calling(
     if (!calls.isEmpty()) {
       wakes.add(List.of(), calls, List.of());
     }
-    content.mentioned().stream()
+    Stream.concat(content.mentioned().stream(), repliersConcerned().stream())
+        .distinct()
         .filter(user -> called.access().isMember(user) && !user.equals(called.author()))
         .forEach(user -> more.addMentioned(user.name()));
     addAtLevelTwo(wakes, more.build());
+  }
+
+  private Set<UserId> repliersConcerned() {
+    Repliers repliers = new Repliers();
+    content.answers().flatMap(part::find).ifPresent(repliers::add);
+    long first =
+        content
+            .version()
+            .flatMap(Version::first)
+            .or(content::corrects)
+            .map(Citation::index)
+            .orElse(saved.index());
+    long oldest = Math.max(part.summary().oldest(), saved.index() - ENTRIES_SEARCHED);
+    // An index from before a restore says nothing of this part.
+    long from = part.parts().size() > 1 ? oldest : Math.max(first, oldest);
+    part.tryBetween(
+            content.corrects().isPresent() ? Math.min(from, saved.index()) : saved.index(),
+            saved.index())
+        .ifPresent(items -> Item.messagesIn(items).forEach(repliers::add));
+    return repliers.concernedBy(saved.index());
   }
 
   /** Readers count nobody's answer to their own call, unless it says that people were reached. */

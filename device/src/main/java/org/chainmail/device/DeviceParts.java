@@ -32,6 +32,7 @@ import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.directory.RootPin;
 import org.chainmail.device.directory.SuccessionWatch;
+import org.chainmail.device.heads.FollowedRoles;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.KnownWitnesses;
 import org.chainmail.device.history.Foreground;
@@ -163,7 +164,10 @@ final class DeviceParts {
             revocations,
             verifier,
             callerRequests);
-    findings.heads().rounds().followRolesIn(decrees);
+    findings
+        .heads()
+        .rounds()
+        .followRoles(new FollowedRoles(steps, decrees, revocations::level, this::askAuthority));
     RunWindow window =
         new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
     SendingServices sending =

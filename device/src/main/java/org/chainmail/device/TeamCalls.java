@@ -27,12 +27,12 @@ import org.chainmail.protocol.UserId;
 
 /**
  * Sends one urgent message to several on-call roles, under the rules of {@link DeviceCore}. Each
- * role gets a call of its own, with its own backup and patience. The device keeps the last few.
+ * role gets a call of its own, with its own backup and patience. The device keeps this shift's.
  */
 public final class TeamCalls {
   public static final int MOST_ROLES = 20;
   private static final String NOTE = "team-calls";
-  private static final int KEPT = 10;
+  private static final int KEPT = 1000;
 
   private record Callee(UserId role, String name, String failure) {}
 
@@ -87,6 +87,7 @@ public final class TeamCalls {
     requireUnused(call, payload);
     save(
         Stream.concat(Stream.of(call), stored().stream().filter(it -> !it.id.equals(id)))
+            .filter(this::isOfThisShift)
             .limit(KEPT)
             .toList());
     for (Callee callee : call.callees) {
@@ -132,10 +133,11 @@ public final class TeamCalls {
 
   /** Those of this shift that were made on this device, the newest first. */
   public List<TeamCall> recent() {
-    return stored().stream()
-        .filter(it -> now() - it.atMillis < RecentMessages.SHIFT.toMillis())
-        .map(this::standing)
-        .toList();
+    return stored().stream().filter(this::isOfThisShift).map(this::standing).toList();
+  }
+
+  private boolean isOfThisShift(Kept call) {
+    return now() - call.atMillis < RecentMessages.SHIFT.toMillis();
   }
 
   public Optional<TeamCall> find(SendId id) {

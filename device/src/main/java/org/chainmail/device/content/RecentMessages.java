@@ -44,6 +44,7 @@ public final class RecentMessages {
   private final NavigableSet<Line> oldestFirst = new TreeSet<>(BY_AGE);
 
   private final NavigableSet<Long> mentioningMe = new TreeSet<>();
+  private final Repliers repliers = new Repliers();
   private Spans declared = Spans.NONE;
   private boolean declaredEarlierParts;
   private long forgottenThrough = -1;
@@ -64,10 +65,12 @@ public final class RecentMessages {
     if (message.letter().isPresent() && !message.disowned() && line.index > oldThrough) {
       oldestFirst.add(line);
     }
+    repliers.add(message);
     if (lines.size() > DeviceListener.LOOK_BACK) {
       Line forgotten = lines.pollFirstEntry().getValue();
       oldestFirst.remove(forgotten);
       mentioningMe.remove(forgotten.index);
+      repliers.forget(forgotten.index);
       forgottenThrough = Math.max(forgottenThrough, forgotten.index);
     }
     if (!message.author().equals(me)
@@ -138,7 +141,9 @@ public final class RecentMessages {
   }
 
   int mentionsIn(Spans spans) {
-    return (int) mentioningMe.stream().filter(spans::contains).count();
+    NavigableSet<Long> forMe = new TreeSet<>(mentioningMe);
+    spans.list().forEach(span -> forMe.addAll(repliers.concerning(me, span)));
+    return (int) forMe.stream().filter(spans::contains).count();
   }
 
   private NavigableMap<Long, Line> within(Spans.Span span) {

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.store.StoreFailure;
-import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.link.Connector;
 import org.chainmail.device.step.Countdown;
@@ -122,8 +121,8 @@ public final class WitnessRounds
     doubt = steps.task(this::seekAnother);
   }
 
-  public void followRolesIn(KnownDecrees decrees) {
-    roles = Optional.of(new FollowedRoles(decrees));
+  public void followRoles(FollowedRoles followed) {
+    roles = Optional.of(followed);
   }
 
   boolean hasWitness() {
@@ -376,6 +375,7 @@ public final class WitnessRounds
 
   @Override
   public void onUnreachable() {
+    roles.ifPresent(FollowedRoles::onUnreachable);
     onDisconnected();
   }
 

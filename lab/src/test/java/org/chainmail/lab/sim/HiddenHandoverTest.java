@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,16 +30,30 @@ class HiddenHandoverTest extends SimulatedWard {
 
   @Test
   void bothLearnOfItAllTheSame() {
-    assertBothLearn(() -> {});
+    assertBothLearn(() -> {}, Duration.ZERO);
+  }
+
+  @Test
+  void soTheyDoWhileTheWitnessIsDown() {
+    assertBothLearn(this::killTheWitnesses, Duration.ofMinutes(2));
   }
 
   @Test
   @KnownIssue(failsAt = "the holder")
-  void soTheyDoWhileTheWitnessIsDown() {
-    assertBothLearn(() -> site.witnesses().forEach(witness -> witness.machine().kill()));
+  void soTheyDoWhileTheAuthorityIsOutOfReachToo() {
+    assertBothLearn(
+        () -> {
+          killTheWitnesses();
+          List.of(doctor, nurse).forEach(it -> it.setLie(ServerRole.AUTHORITY, _ -> List.of()));
+        },
+        Duration.ofMinutes(2));
   }
 
-  private void assertBothLearn(Runnable beforeTheHandover) {
+  private void killTheWitnesses() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+  }
+
+  private void assertBothLearn(Runnable beforeTheHandover, Duration within) {
     site.authority().listRole(ROLE, List.of(sister.user(), doctor.user()), 300);
     settle();
     handTo(sister);
@@ -53,6 +68,7 @@ class HiddenHandoverTest extends SimulatedWard {
 
     beforeTheHandover.run();
     handTo(doctor);
+    world.runFor(within);
 
     assertThat(holderFor(doctor, call[0])).as("the holder").contains(doctor.user());
     assertThat(holderFor(nurse, call[0])).contains(doctor.user());

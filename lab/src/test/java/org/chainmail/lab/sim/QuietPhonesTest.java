@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Absence;
 import org.chainmail.device.host.Done;
@@ -53,6 +55,7 @@ class QuietPhonesTest extends DisasterWard {
       backups.get(random.nextInt(backups.size())).run();
       if (i % 2 == 1) { // Then only her phone has the newest.
         relay.nodes().forEach(node -> node.machine().kill());
+        relay.nodes().forEach(SimulatedNode::forgetMutesAndAbsences);
         relay.nodes().forEach(SimulatedNode::start);
         settle();
         wake(nurse);
@@ -151,6 +154,50 @@ class QuietPhonesTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(paging.rung).as("the push that waited").isNotEmpty();
+  }
+
+  @Test
+  void whoeverRepliedToAMessageHearsOfItsCorrectionAndOfAnAnswerThroughAMute() {
+    this.<Done>await(nurse, (it, done) -> it.attention().setMuted(ward, true, done));
+    post(doctor, Content.of("Give 50 mg"));
+    post(doctor, Content.of("Give 5 mg").correcting(newest()));
+    Message dose = newest();
+    post(nurse, Content.of("Giving it now").citing(Citation.of(Citation.Kind.REPLY, dose)));
+    Message reply = newest();
+    assertThat(paging.mentioned).isEmpty();
+
+    post(doctor, Content.of("Give 0.5 mg").correcting(dose));
+    post(doctor, Content.withdrawing(newest()));
+    post(sister, Content.of("STOP").citing(Citation.of(Citation.Kind.REPLY, reply)));
+
+    assertThat(paging.mentioned).containsExactly(nurse.user(), nurse.user(), nurse.user());
+    assertThat(List.of(nurse, doctor)).map(this::unreadMentionsOn).containsExactly(3, 0);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "her absence")
+  void anAbsenceOutlastsTheLossOfEveryServerThoughHerPhoneIsOff() {
+    Runnable loseTheNotes = paging.backUpAttention();
+    setOffDuty(nurse, true, Optional.empty());
+    suspend(nurse);
+
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.nodes().forEach(SimulatedNode::forgetMutesAndAbsences);
+    loseTheNotes.run();
+    relay.nodes().forEach(SimulatedNode::start);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(absenceOf(nurse)).as("her absence").isPresent();
+  }
+
+  private Message newest() {
+    return messagesOn(sister, ward).getLast();
+  }
+
+  private int unreadMentionsOn(SimulatedDevice device) {
+    return now(device, it -> reading(it, ward).overview(it.conversation(ward).history().summary()))
+        .unread()
+        .mentions();
   }
 
   private void setOffDuty(SimulatedDevice device, boolean off, Optional<UserId> cover) {

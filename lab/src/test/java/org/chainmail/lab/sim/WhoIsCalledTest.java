@@ -269,6 +269,18 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
+  void aTeamCallCanBeWatchedAfterTenLaterOnes() {
+    List<SendId> ids = new ArrayList<>();
+    for (int i = 0; i < 11; i++) {
+      SendId id = now(sister, DeviceCore::newSendId);
+      ids.add(id);
+      sister.run(it -> it.teamCalls().start(id, Map.of(ROLE, "Cardiology"), Content.of("Arrest")));
+    }
+
+    assertThat(legOf(ids.getFirst()).called()).containsExactly(doctor.user());
+  }
+
+  @Test
   void aDeviceSaysAgainThatItHasACallOnceTheOneThatSaidSoIsRevoked() {
     SimulatedDevice pc = enrol("doctor");
     settle();

@@ -19,11 +19,13 @@ import org.chainmail.frames.Folding;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.Roles;
 import org.chainmail.wire.relay.Directory;
 
 /**
@@ -108,6 +110,17 @@ public final class Decrees {
     policy.ifPresent(it -> general.setRecordsPolicy(Protos.bytes(it.encode())));
     notices.values().forEach(it -> general.addRestoreNotices(Protos.bytes(it.encode())));
     return general.build();
+  }
+
+  public synchronized Decreed dutiesOf(Roles asked) {
+    MalformedException.requireAtMost(asked.getRolesCount(), 1000, "the number of roles");
+    Decreed.Builder found = Decreed.newBuilder();
+    for (String role : new LinkedHashSet<>(asked.getRolesList())) {
+      Optional<Duty> duty = duty(new UserId(role));
+      duty.ifPresent(it -> found.addRotas(Protos.bytes(it.rota().encode())));
+      duty.flatMap(Duty::handover).ifPresent(it -> found.addHandovers(Protos.bytes(it.encode())));
+    }
+    return found.build();
   }
 
   synchronized Directory duties(List<Rota> of) {

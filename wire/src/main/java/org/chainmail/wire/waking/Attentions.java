@@ -29,6 +29,13 @@ public final class Attentions {
     listener = next;
   }
 
+  /** As a restart does. */
+  public synchronized void clear() {
+    byUser.clear();
+    serial = 0;
+    sum = 0;
+  }
+
   /** Through which it is complete. */
   public synchronized long serial() {
     return serial;

@@ -88,6 +88,8 @@ final class SimulatedDesk implements Gate {
         authority.subscribe(device);
         yield reply.setDone(true);
       }
+      case DUTIES_OF ->
+          reply.setDecreed(authority.directory().decrees().dutiesOf(request.getDutiesOf()));
       case KEEP_HEADS -> reply.setDone(true);
       case HAND_OVER -> handOver(Handover.Request.decode(request.getHandOver().toByteArray()));
       case REDEEM -> {

@@ -234,4 +234,9 @@ public final class SimulatedNode implements Program {
   public Optional<Long> heardOfRevocationAt(Hash certificate) {
     return mirror.heardOfRevocationAt(certificate);
   }
+
+  /** A simulated directory outlasts its process, but a real node loses these. */
+  public void forgetMutesAndAbsences() {
+    mirror.directory().attentions().clear();
+  }
 }

@@ -11,3 +11,5 @@
 **Test.** `WitnessedChangesTest.aSuccessorThatASecondRestoreLostIsContinuedAndNotReplaced`.
 
 **Cost.** A successor's first message waits for the witness. If the witness loses its disk too, and no holder is online, there can still be two.
+
+What is left was [looked at again](what-a-restore-cannot-mend.md), and has tests that are expected to fail.

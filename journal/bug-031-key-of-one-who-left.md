@@ -13,3 +13,5 @@
 **What is left.** A key whose only holder is revoked stays lost. That device may be a thief's, and nodes do not admit it.
 In `LostKeyTest`, which checks that readers are told to ask the senders, the restore took every wrap, and no other device was online to be given the key. So no copy is left in a trusted hand.
 Only devices that kept wraps meant for others would have one, and a revocation could then no longer delete its device's wraps.
+
+What is left was [looked at again](what-a-restore-cannot-mend.md), and has tests that are expected to fail.

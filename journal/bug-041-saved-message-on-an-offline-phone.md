@@ -26,3 +26,5 @@ It was undone. Whoever had the sender's unlocked device could then confirm a gue
 Storing a nonce with the send was rejected too: two copies that dated it differently would use it twice. It is now mended by a random secret for each send, deleted with it. The nonce follows from that and from all that is sealed, at the cost of one HMAC. A send that 0.5.0 queued has no secret, and stays unknown.
 
 **Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told.  The second also has the copied folder.
+
+The missing message and the unknown send were [looked at again](what-a-restore-cannot-mend.md), and have tests that are expected to fail.

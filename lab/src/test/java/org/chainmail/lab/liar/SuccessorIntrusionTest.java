@@ -8,6 +8,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -170,6 +171,19 @@ class SuccessorIntrusionTest extends RestoreStory {
     assertThat(send.settled()).isNotDone();
     eventually().until(() -> status(alice).waitingFor().contains(Status.Wait.SUCCESSOR));
     assertThat(get(in(alice).continueInSuccessor()).conversation().id()).isNotIn(ward, next);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the members of the successor")
+  void aDemotedAdminCannotPutTheAdminOut() throws IOException {
+    saved(demoteEve());
+
+    ConversationId next =
+        lead(bob, eve.post(successorBy(eve, inEvesTime), removalOf(alice.user())));
+
+    assertThat(get(bob.conversation(next).catchUp()).members())
+        .as("the members of the successor")
+        .containsKey(alice.user());
   }
 
   private Send demoteEve() {

@@ -17,6 +17,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -49,6 +50,22 @@ class HandBackTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(2));
 
     assertThat(fetch(nurse, ward, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the scan")
+  void aSavedFileOutlastsItsOnlyHolder() {
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the scan").with(scan));
+    switchOff(doctor);
+
+    restore(backup);
+
+    List<byte[]> got = new ArrayList<>();
+    nurse.run(it -> it.conversation(ward).chunks().download(scan, Callback.of(got::add, _ -> {})));
+    settle();
+    assertThat(got).as("the scan").containsExactly(SCAN);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -66,14 +67,27 @@ class HoldsAfterRestoreTest extends DisasterWard {
   @ParameterizedTest(name = "the old shard loses the hold in a second restore: {0}")
   @ValueSource(booleans = {false, true})
   void anAdminCannotEraseTheOldPartFromASuccessorOfHerOwn(boolean restoredAgain) {
+    assertThatHerOwnSuccessorErasesNothing(restoredAgain ? this::restoreEveryPart : _ -> {});
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what is served under the hold")
+  void norWhileTheKeeperIsOfflineAfterASecondRestore() {
+    assertThatHerOwnSuccessorErasesNothing(
+        backup -> {
+          switchOff(keeper);
+          restoreEveryPart(backup);
+        });
+  }
+
+  private void assertThatHerOwnSuccessorErasesNothing(
+      Consumer<List<Long>> withBackupFromBeforeHold) {
     long index = held(doctor, "evidence").index();
     restore(relay.backUp());
     send(sister, "we go on");
     List<Long> backup = relay.backUp();
     assertThat(outcomeOf(keeper, new Control.Hold(true))).isInstanceOf(Outcome.Saved.class);
-    if (restoredAgain) {
-      restoreEveryPart(backup);
-    }
+    withBackupFromBeforeHold.accept(backup);
     Summary old = summaryOn(doctor, ward);
     NewConversation hers =
         new NewConversation(

@@ -10,6 +10,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.witness.WitnessConfig;
@@ -41,7 +42,14 @@ class LostKeyTest extends DisasterWard {
   }
 
   @Test
-  void aReaderIsToldWhatToDoIfAKeyWentWithItsOnlyHolder() {
+  @KnownIssue(failsAt = "what a member reads")
+  void aSavedMessageOutlastsTheOnlyHolderOfItsKey() {
+    loseAKeyWithItsOnlyHolder();
+
+    assertThat(wordsOn(sister)).as("what a member reads").containsExactly("stop dose");
+  }
+
+  private void loseAKeyWithItsOnlyHolder() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
     change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
@@ -53,6 +61,11 @@ class LostKeyTest extends DisasterWard {
 
     restore(backup);
     wake(sister);
+  }
+
+  @Test
+  void aReaderIsToldWhatToDoIfAKeyWentWithItsOnlyHolder() {
+    loseAKeyWithItsOnlyHolder();
 
     assertThat(messagesOn(sister))
         .map(TranscriptParts::body)

@@ -11,6 +11,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -59,7 +60,14 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  void aReadThatLacksWhatOnlyAnOfflineDeviceHoldsSaysThatMessagesMayBeMissing() {
+  @KnownIssue(failsAt = "the saved messages")
+  void aSavedMessageIsReadThoughItsOnlyHolderIsOffline() {
+    loseWhatOnlyAnOfflineDeviceHolds();
+
+    assertThat(wordsOn(nurse)).as("the saved messages").containsExactly("stop dose", "we go on");
+  }
+
+  private void loseWhatOnlyAnOfflineDeviceHolds() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
     site.witnesses().forEach(witness -> witness.machine().kill());
@@ -70,6 +78,11 @@ class ReadingAfterRestoreTest extends DisasterWard {
     site.witnesses().forEach(SimulatedWitness::start);
     wake(sister, nurse);
     send(sister, "we go on");
+  }
+
+  @Test
+  void aReadThatLacksWhatOnlyAnOfflineDeviceHoldsSaysThatMessagesMayBeMissing() {
+    loseWhatOnlyAnOfflineDeviceHolds();
 
     assertThat(wordsOn(nurse)).containsExactly("we go on");
     assertThat(summaryOn(nurse, ward).restoreCaution().orElseThrow()).contains("may be missing");
@@ -98,7 +111,23 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  void theAlarmOverADemotionThatComesBackAfterAnErasureNamesTheRestore() {
+  @KnownIssue(failsAt = "what a new device reads")
+  void aDemotionThatTheWitnessesLackStillForbidsAnErasure() {
+    assertThat(messagesOn(newDeviceAfterAForbiddenErasure()))
+        .map(Message::legibility)
+        .as("what a new device reads")
+        .containsExactly(Message.Legibility.READABLE);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the alarms over an honest relay")
+  void aDemotionThatComesBackAfterAnErasureRaisesNoAlarm() {
+    assertThat(newDeviceAfterAForbiddenErasure().view(ward).orElseThrow().standing().alarms())
+        .as("the alarms over an honest relay")
+        .isEmpty();
+  }
+
+  private SimulatedDevice newDeviceAfterAForbiddenErasure() {
     send(doctor, "to be erased");
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
@@ -114,6 +143,13 @@ class ReadingAfterRestoreTest extends DisasterWard {
 
     SimulatedDevice tablet = enrol("sister");
     world.runFor(Duration.ofMinutes(1));
+
+    return tablet;
+  }
+
+  @Test
+  void theAlarmOverADemotionThatComesBackAfterAnErasureNamesTheRestore() {
+    SimulatedDevice tablet = newDeviceAfterAForbiddenErasure();
 
     assertThat(messagesOn(tablet))
         .map(Message::legibility)
@@ -201,5 +237,26 @@ class ReadingAfterRestoreTest extends DisasterWard {
     send(nurse, "so do I");
     world.runFor(Duration.ofMinutes(2));
     assertThat(outcomes).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the ward's history")
+  void aSuccessorThatComesBackAfterASecondRestoreDisplacesNoMessage() {
+    restore(relay.backUp());
+    List<Long> backup = relay.backUp();
+    switchOff(sister, nurse);
+    send(doctor, "give dose");
+    switchOff(doctor);
+    wipeWitnesses();
+    restore(backup);
+    List.of(sister, nurse).forEach(SimulatedDevice::start);
+    send(sister, "stop dose");
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(wordsOn(nurse)).as("the ward's history").containsExactly("give dose", "stop dose");
   }
 }

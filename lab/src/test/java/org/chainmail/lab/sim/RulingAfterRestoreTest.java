@@ -13,6 +13,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -254,6 +255,16 @@ class RulingAfterRestoreTest extends DisasterWard {
 
   @Test
   void aFounderCannotPutHerselfAheadOfThoseWhoHaveServedLonger() {
+    assertThatAFounderWhoListsHerselfFirstIsNoHeir(true);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "who inherits")
+  void norByLeavingTheOrderOut() {
+    assertThatAFounderWhoListsHerselfFirstIsNoHeir(false);
+  }
+
+  private void assertThatAFounderWhoListsHerselfFirstIsNoHeir(boolean bySeniority) {
     SimulatedDevice agency = enrol("agency");
     outcomeOf(doctor, seating(agency));
     restore(relay.backUp());
@@ -264,7 +275,12 @@ class RulingAfterRestoreTest extends DisasterWard {
             .toList();
     Control.Predecessor cited =
         new Control.Predecessor(
-            ward, old.head(), Hash.ZERO, old.restore(), Control.Predecessor.Terms.NONE, true);
+            ward,
+            old.head(),
+            Hash.ZERO,
+            old.restore(),
+            Control.Predecessor.Terms.NONE,
+            bySeniority);
     NewConversation hers = new NewConversation("Ward 7", seats, Optional.of(cited));
     agency.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
     settle();
@@ -273,7 +289,7 @@ class RulingAfterRestoreTest extends DisasterWard {
 
     leave(doctor);
 
-    assertThat(summaryOn(nurse, newestOn(nurse)).isAdmin(nurse.user())).isTrue();
+    assertThat(summaryOn(nurse, newestOn(nurse)).isAdmin(nurse.user())).as("who inherits").isTrue();
   }
 
   @Test

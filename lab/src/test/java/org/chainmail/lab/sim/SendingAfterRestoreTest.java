@@ -12,6 +12,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
@@ -32,6 +33,29 @@ class SendingAfterRestoreTest extends DisasterWard {
     assertThat(fateOf(doctor, sentIntoARestore()))
         .as("the fate of the send")
         .isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+  }
+
+  @Test
+  void oneThatOnlyAnOfflinePhoneHasSeenLandsOnceThoughNoWitnessKnowsOfIt() {
+    List<Long> backup = relay.backUp();
+    switchOff(sister);
+    site.witnesses().forEach(witness -> nurse.machine().cutWayTo(witness.machine()));
+    doctor.setLie(ServerRole.RELAY, _ -> List.of());
+    doctor.lieOnSparesToo();
+    SendId id = queue(doctor, "stop dose");
+    switchOff(doctor);
+    assertThat(wordsOn(nurse)).containsExactly("stop dose");
+    switchOff(nurse);
+    restore(backup);
+    doctor.setLie(ServerRole.RELAY, List::of);
+    doctor.start();
+    world.runFor(SOON);
+
+    nurse.start();
+    world.runFor(SOON);
+
+    assertThat(wordsOn(nurse)).containsExactly("stop dose");
+    assertThat(fateOf(doctor, id)).isInstanceOf(Outcome.Saved.class);
   }
 
   private SendId sentIntoARestore() {

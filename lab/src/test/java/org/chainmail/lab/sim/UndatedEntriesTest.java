@@ -2,13 +2,19 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.MemoryDisk;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +78,53 @@ class UndatedEntriesTest extends DisasterWard {
     assertThat(summaryOn(sister, ward).status().alarms()).as("on a device with its copy").isEmpty();
   }
 
+  @Test
+  @KnownIssue(failsAt = "the alarms over an honest relay")
+  void hisHonestOrderRaisesNoneThoughNoWitnessHeardOfIt() {
+    send(sister, "evidence");
+    lose(new Control.Erase(held(sister, "evidence").index() + 1), Witnesses.WERE_CUT_OFF);
+
+    SimulatedDevice tablet = enrol("nurse");
+    tablet.machine().shiftClock(Duration.ofDays(8).toMillis());
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(tablet, ward).status().alarms())
+        .as("the alarms over an honest relay")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the members of the successor")
+  void hisRemovalCountsThoughTheWitnessesWereRolledBack() {
+    Path heads = Path.of("heads");
+    List<Runnable> rollbacks = new ArrayList<>();
+    for (SimulatedWitness witness : site.witnesses()) {
+      MemoryDisk snapshot =
+          new Machine(world, "snapshot" + rollbacks.size(), Machine.Uplink.DATA_CENTRE).disk();
+      witness.machine().disk().copyTo(snapshot, heads);
+      rollbacks.add(() -> snapshot.copyTo(witness.machine().disk(), heads));
+    }
+
+    lose(
+        new Control.Members(List.of(nurse.user()), List.of()),
+        Witnesses.KNEW_OF_IT,
+        () -> {
+          site.witnesses().forEach(it -> it.machine().kill());
+          rollbacks.forEach(Runnable::run);
+          site.witnesses().forEach(SimulatedWitness::start);
+        });
+
+    assertThat(summaryOn(sister, ward).members()).doesNotContainKey(nurse.user());
+    assertThat(summaryOn(sister, newestOn(sister)).members())
+        .as("the members of the successor")
+        .doesNotContainKey(nurse.user());
+  }
+
   private void lose(Control last, Witnesses witnesses) {
+    lose(last, witnesses, witnesses == Witnesses.LOST_THEIR_DISKS ? this::wipeWitnesses : () -> {});
+  }
+
+  private void lose(Control last, Witnesses witnesses, Runnable mishap) {
     List<Long> backup = relay.backUp();
     switchOff(sister, nurse);
     List<Runnable> cuts =
@@ -82,9 +134,7 @@ class UndatedEntriesTest extends DisasterWard {
             .toList();
     change(doctor, last);
     switchOff(doctor);
-    if (witnesses == Witnesses.LOST_THEIR_DISKS) {
-      wipeWitnesses();
-    }
+    mishap.run();
     loseAllSince(backup);
     sister.start();
     resume();

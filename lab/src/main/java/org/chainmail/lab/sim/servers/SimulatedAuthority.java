@@ -188,7 +188,7 @@ public final class SimulatedAuthority {
             _ -> Ed25519.fastest().verify(publicKey, message, signature));
   }
 
-  Signer certify(Role role, String name) {
+  public Signer certify(Role role, String name) {
     return certify(role, name, new byte[0]);
   }
 

@@ -15,6 +15,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -307,6 +309,23 @@ class RestoredAuthorityTest {
       Throwable refusal = catchThrowable(() -> provider.signIn(ada.user(), "a namesake's"));
       assertThat(refusal).as("a namesake's sign-in").isNotNull();
       assertThat(refusal).hasMessageContaining("another account");
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "her spare key")
+  void aSpareKeyThatWasMadeAfterTheBackupStays() throws IOException {
+    Device ada = hospital.device("ada");
+    byte[] backup = Files.readAllBytes(file());
+    get(ada.addSpareKey(RecoveryPhrase.generate(new SecureRandom()).key(), "Phrase", ""));
+
+    restore(backup);
+    eventually(ada::isOnline);
+
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      assertThat(authority.certificates(ada.user()))
+          .as("her spare key")
+          .anyMatch(Certificate::isSpareKey);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
@@ -18,10 +19,13 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedBucket;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
@@ -266,6 +270,64 @@ class BucketFilesTest {
     object.getValue()[0] ^= 1;
     it.world.runFor(Duration.ofMinutes(1));
     assertThat(it.filesProblems()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the chart that stands")
+  void aProgramsOrderToEraseSparesTheFileThatAKeptCorrectionTakesFromAnother() {
+    Ward it = Ward.withBucket();
+    SimulatedDevice phone = it.enrol("doctor");
+    it.sendScan();
+    Message first = it.messagesOn(phone, it.ward).getLast();
+    Ward.suspend(phone);
+    Attachment replacement = it.upload();
+    it.post(it.doctor, Content.of("the scan").with(replacement).correcting(first));
+    it.post(phone, Content.of("the scan of bed 4").correcting(first));
+    it.wake(phone);
+    assertThat(it.wordsOn(it.nurse)).last().asString().contains("bed 4");
+
+    it.change(it.sister, new Control.Erase(it.messagesOn(it.nurse, it.ward).getLast().index()));
+
+    assertThat(it.tryDownload(replacement)).as("the chart that stands").isInstanceOf(byte[].class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "an upload to another shard")
+  void aCopyThatLacksAFileOfThisVeryMomentTakesNoneInAnotherShard() {
+    Ward it = Ward.withBucket();
+    it.relay.addShard();
+    it.settle();
+    while (it.doctor.recorder().heardOf().stream().allMatch(id -> id.shard() == it.ward.shard())) {
+      NewConversation other = NewConversation.of("Ward 8", List.of());
+      it.doctor.run(core -> core.found(other, core.newSendId(), SendWatcher.NONE));
+      it.settle();
+    }
+    ConversationId other =
+        it.doctor.recorder().heardOf().stream()
+            .filter(id -> id.shard() != it.ward.shard())
+            .findAny()
+            .orElseThrow();
+    List<SimulatedDevice> phones = Stream.generate(() -> it.enrol("doctor")).limit(6).toList();
+    it.settle();
+    Map<String, byte[]> copy = it.bucket.copy();
+    Content scan = Content.of("the scan").with(it.upload());
+    it.outcomes.clear();
+    it.doctor.run(
+        core -> core.conversation(it.ward).send(scan.toPayload(), Ward.PATIENT, it.noted()));
+    it.world.runUntil(() -> !it.outcomes.isEmpty(), Duration.ofSeconds(10));
+    it.bucket.chunks().keySet().retainAll(copy.keySet());
+
+    List<Hash> taken = new ArrayList<>();
+    for (SimulatedDevice phone : phones) {
+      phone.run(
+          core ->
+              core.conversation(other)
+                  .chunks()
+                  .put(new byte[] {1}, true, Callback.of(taken::add, _ -> {})));
+    }
+    it.settle();
+
+    assertThat(taken).as("an upload to another shard").isEmpty();
   }
 
   private static void eraseTheFirstVersionAfterARestore(Ward it) {

@@ -23,4 +23,4 @@ On the released code, 1,998 of seeds 9000000 to 9001999 pass. Neither of the oth
 
 **Cost.** None.
 
-9000398 has since been [traced and fixed](bug-send-waits-for-a-claim.md).
+9000398 has since been [traced and fixed](bug-send-waits-for-a-claim.md). [So has 9001505](bug-catch-up-gives-up-on-old-failures.md), which was the product's fault, and not the alarms' doing.

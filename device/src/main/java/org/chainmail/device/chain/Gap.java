@@ -51,6 +51,9 @@ public final class Gap {
   private int pageEntries = PAGE_ENTRIES;
   private boolean joinAbandoned;
 
+  /** Whether asking has failed again and again, and also since somebody last asked afresh. */
+  private boolean stuck;
+
   public Gap(ConversationState state, Task catchUp, Listings listings) {
     this.state = state;
     this.catchUp = catchUp;
@@ -84,6 +87,7 @@ public final class Gap {
   }
 
   public void onAnswered(long ticket) {
+    stuck &= ticket <= answered;
     answered = Math.max(answered, ticket);
   }
 
@@ -121,7 +125,7 @@ public final class Gap {
 
   /** Whether there is, and little has gone wrong in asking. */
   public boolean isClosing() {
-    return isOpen() && failures.failures() < FAILURES_PER_NODE;
+    return isOpen() && !stuck;
   }
 
   /** Whether this connection has told the device what it missed. */
@@ -209,7 +213,7 @@ public final class Gap {
   public void onAccepted() {
     setRolledBack(false);
     pageEntries = PAGE_ENTRIES;
-    failures.reset();
+    forgetFailures();
   }
 
   /** The entries before a break may be sound, and a shorter read brings a receipt for them. */
@@ -227,6 +231,7 @@ public final class Gap {
   /** A read, a scout or a join got nowhere. */
   public void fail() {
     failures.fail();
+    stuck = failures.failures() >= FAILURES_PER_NODE;
     if (failures.failures() == FAILURES_PER_NODE || failures.failures() == 2 * FAILURES_PER_NODE) {
       state.relay().tryAnotherNode();
     }
@@ -238,6 +243,7 @@ public final class Gap {
   }
 
   public void forgetFailures() {
+    stuck = false;
     failures.reset();
   }
 }

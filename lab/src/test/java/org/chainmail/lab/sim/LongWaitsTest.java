@@ -11,6 +11,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
@@ -19,10 +20,19 @@ import org.junit.jupiter.api.Test;
 class LongWaitsTest extends DisasterWard {
   @Test
   void aBacklogThatEndsInAnErasureIsFetchedOnce() {
+    assertThatItIsFetchedOnce(Gap.PAGE_ENTRIES + 10, "note ");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the entries that she fetches")
+  void andSoIsOneOfOver4MiB() {
+    assertThatItIsFetchedOnce(400, "x".repeat(30_000));
+  }
+
+  private void assertThatItIsFetchedOnce(int backlog, String text) {
     suspend(sister, nurse);
-    int backlog = Gap.PAGE_ENTRIES + 10;
     for (int i = 0; i < backlog; i++) {
-      beginSending(doctor, "note " + i);
+      beginSending(doctor, text + i);
     }
     world.runFor(Duration.ofMinutes(1));
     assertThat(outcomeOf(doctor, new Control.Erase(3))).isInstanceOf(Outcome.Saved.class);

@@ -109,7 +109,7 @@ record Composition(
       }
     }
     if (attached.isPresent()) {
-      content = content.with(upload(conversation, attached.get()));
+      content = content.with(upload(conversation, attached.get().withUrgency(urgent)));
     }
     return content.sendTo(conversation, options);
   }

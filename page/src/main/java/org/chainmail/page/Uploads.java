@@ -256,7 +256,11 @@ final class Uploads implements DeviceListener {
       } else {
         conversation
             .chunks()
-            .upload(new OutgoingFile(file.name(), file.type(), bytes), this::onChunkSaved, this);
+            .upload(
+                new OutgoingFile(file.name(), file.type(), bytes)
+                    .withUrgency(message.content().urgent()),
+                this::onChunkSaved,
+                this);
       }
     }
 

@@ -12,6 +12,7 @@ public final class OutgoingFile {
   private final String name;
   private final String type;
   private final byte[] bytes;
+  private final boolean urgent;
 
   /**
    * Checks, copies and cleans a file. A name of over 255 bytes is shortened.
@@ -29,6 +30,23 @@ public final class OutgoingFile {
     this.name = fits(name) ? name : shortened(name);
     this.type = type;
     this.bytes = Photos.withoutMetadata(bytes.clone());
+    urgent = false;
+  }
+
+  private OutgoingFile(OutgoingFile file, boolean urgent) {
+    name = file.name;
+    type = file.type;
+    bytes = file.bytes;
+    this.urgent = urgent;
+  }
+
+  /** Its upload fails after 30 s without a turn at a busy relay, so that the words can go alone. */
+  public OutgoingFile withUrgency(boolean urgent) {
+    return new OutgoingFile(this, urgent);
+  }
+
+  public boolean urgent() {
+    return urgent;
   }
 
   /** Its end is kept, where the extension and any date or number usually are. */

@@ -71,8 +71,12 @@ public record Chunks(
   }
 
   public void put(byte[] data, boolean draft, Callback<Hash> result) {
+    put(requests, data, draft, result);
+  }
+
+  private void put(CallerRequests asker, byte[] data, boolean draft, Callback<Hash> result) {
     Hash digest = Hash.digest(data);
-    requests.ask(
+    asker.ask(
         newest.shard(),
         putting(newest, data, draft),
         RelayFrame.KindCase.DONE,
@@ -126,10 +130,18 @@ public record Chunks(
 
   /** {@code onSaved} hears the size of each chunk as the relay takes it. */
   public void upload(OutgoingFile file, IntConsumer onSaved, Callback<Attachment> result) {
-    upload(new Attachment.Upload(file, steps.secrets()), onSaved, result);
+    upload(
+        file.urgent() ? requests.inAHurry() : requests,
+        new Attachment.Upload(file, steps.secrets()),
+        onSaved,
+        result);
   }
 
-  private void upload(Attachment.Upload upload, IntConsumer onSaved, Callback<Attachment> result) {
+  private void upload(
+      CallerRequests asker,
+      Attachment.Upload upload,
+      IntConsumer onSaved,
+      Callback<Attachment> result) {
     Optional<Attachment> whole = upload.result();
     if (whole.isPresent()) {
       result.accept(whole.get());
@@ -138,13 +150,14 @@ public record Chunks(
     } else {
       byte[] chunk = upload.nextChunk(steps.secrets());
       put(
+          asker,
           chunk,
           /* draft= */ true,
           result.after(
               digest -> {
                 upload.onSaved(digest);
                 onSaved.accept(chunk.length);
-                upload(upload, onSaved, result);
+                upload(asker, upload, onSaved, result);
               }));
     }
   }

@@ -14,9 +14,23 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** Requests that a caller waits for. Unlike the device's own, they give up after a while. */
-public record CallerRequests(Steps steps, RelayConnection relay, Requests requests) {
+/**
+ * Requests that a caller waits for. Unlike the device's own, they give up after a while.
+ *
+ * @param waitForATurn for how long a chunk comes back when a busy relay tells it to
+ */
+public record CallerRequests(
+    Steps steps, RelayConnection relay, Requests requests, Duration waitForATurn) {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A file's words wait with it, so it gets no longer than a send does by default. */
+  public CallerRequests(Steps steps, RelayConnection relay, Requests requests) {
+    this(steps, relay, requests, Duration.ofMinutes(2));
+  }
+
+  public CallerRequests inAHurry() {
+    return new CallerRequests(steps, relay, requests, Duration.ZERO);
+  }
 
   /** {@code check} gives nothing, or throws a {@code MalformedException}, if the reply is wrong. */
   public <T> void ask(
@@ -51,6 +65,7 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
   public <T> void limited(Function<Consumer<T>, Requests.Request> start, Callback<T> result) {
     Requests.Request[] started = new Requests.Request[1];
     Task[] limit = new Task[1];
+    long lastTurnMillis = steps.nowMillis() + waitForATurn.toMillis();
     limit[0] =
         steps.task(
             () -> {
@@ -58,7 +73,17 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
                 limit[0].in(PATIENCE.toMillis());
                 return;
               }
+              long turnMillis = started[0].turnMillis().orElse(Long.MIN_VALUE);
+              long answerDueMillis = turnMillis + PATIENCE.toMillis();
+              if (turnMillis <= lastTurnMillis && steps.nowMillis() < answerDueMillis) {
+                limit[0].at(answerDueMillis);
+                return;
+              }
               started[0].cancel();
+              if (turnMillis > lastTurnMillis) {
+                result.fail("the relay is too busy for files. Messages without a file still go");
+                return;
+              }
               String why =
                   relay.connector().problem().map(problem -> " (" + problem + ")").orElse("");
               result.fail("the relay did not answer within " + PATIENCE.toSeconds() + " s" + why);

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.device.step.Steps;
@@ -45,6 +46,7 @@ public final class Requests {
     private boolean turnedAway;
     private boolean hasCaller;
     private long dueMillis;
+    private OptionalLong turnMillis = OptionalLong.empty();
 
     private Request(int shard, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
       this.shard = shard;
@@ -69,6 +71,11 @@ public final class Requests {
       queued.remove(this);
       open.remove(frame.getRequest());
       leaveWindow(this);
+    }
+
+    /** When a relay that is busy with other files last told this chunk to come back. */
+    OptionalLong turnMillis() {
+      return turnMillis;
     }
 
     /** It or its answer may be among the bytes that a slow link is still carrying. */
@@ -142,6 +149,11 @@ public final class Requests {
       request.turnedAway = true;
       long pause = UNAVAILABLE_MILLIS << Math.min(request.tries - 1, 4);
       repeatIn(request, Math.max(pause, retryAfterMillis(frame.getFailure())));
+      boolean isChunk = request.frame.hasPutChunk() || request.frame.hasGetChunk();
+      request.turnMillis =
+          isChunk && reason == Failure.Reason.BUSY
+              ? OptionalLong.of(request.dueMillis)
+              : OptionalLong.empty();
       if (reason == Failure.Reason.UNAVAILABLE) {
         leaveWindow(request);
       }

@@ -2,16 +2,15 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.chainmail.client.Summary;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.chainmail.frames.identity.ServerRole;
 
 /** A read that catches up gives all that was saved, whatever went wrong before it began. */
 class CatchUpTest extends DisasterWard {

@@ -190,6 +190,19 @@ class PagingTest {
   }
 
   @Test
+  void aReaderWhoIsBehindCannotOpenAnEndedCallAfterARestart() throws Exception {
+    Signer bob = hospital.device("bob");
+    summon("bob");
+    ask(alice, Wake.newBuilder().addAnswered(MESSAGE));
+    hospital.restart();
+
+    Summons.Builder stale = summons().setCaller("alice").setReporter("bob").setAsOf(1);
+    ask(bob, Wake.newBuilder().addSummonses(stale.addUsers("bob")));
+
+    assertThat(callsOn(bob)).isZero();
+  }
+
+  @Test
   void onlySomeoneWhoHasAPartInACallCanAddToItUnread() throws Exception {
     summon("bob");
     for (String adder : List.of("mallory", "bob")) {

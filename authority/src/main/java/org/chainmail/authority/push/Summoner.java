@@ -126,6 +126,7 @@ public final class Summoner {
   private final InstantSource clock;
   private final BackupCalls onRoles;
   private final Notes summonses;
+  private final EndedCalls ended;
 
   /** Each holds its message's hash, so that it can go when that does. */
   private final Notes facts;
@@ -156,6 +157,7 @@ public final class Summoner {
                 means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()),
             this::callsOnlyItsRole);
     summonses = notebook.notes("summonses");
+    ended = new EndedCalls(notebook.notes("ended"));
     facts = notebook.notes("summoned");
     for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
       byMessage.put(open.message, open);
@@ -280,6 +282,7 @@ public final class Summoner {
     } else if (!stated.getWithdrawn()
         && (isCallers || fresh.isReported())
         && !hasAnswered(fresh.message, fresh.caller)
+        && !ended.has(fresh.key())
         && makeRoomFor(fresh)) {
       open = fresh;
       open.summons = isCallers ? fresh.summons : Restatements.reported(fresh.summons);
@@ -368,6 +371,7 @@ public final class Summoner {
     }
     for (Open open : List.copyOf(byMessage.get(message))) {
       if (open.caller.equals(user)) {
+        ended.add(open.key(), clock.millis());
         end(open);
       } else {
         note(key, message);
@@ -399,8 +403,12 @@ public final class Summoner {
               && Math.abs(now - open.pagedMillis) >= PAGE_AGAIN.toMillis();
       if (wakes || pages) {
         List<UserId> silent = silentIn(open);
-        // One that its caller restates is kept for whoever is added, until the caller ends it.
-        boolean isDone = silent.isEmpty() && onCall(open).isEmpty() && open.summons.getAsOf() == 0;
+        // One that is restated is kept for whoever is added, until the caller ends it.
+        boolean isDone =
+            silent.isEmpty()
+                && onCall(open).isEmpty()
+                && open.summons.getAsOf() == 0
+                && !open.isReported();
         if (age > SHIFT.toMillis() || isDone) {
           end(open);
           continue;

@@ -19,6 +19,7 @@ import glob
 import gzip
 import hashlib
 import json
+import math
 import os
 import queue
 import re
@@ -29,6 +30,7 @@ import time
 import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from itertools import dropwhile
 from pathlib import Path
 from stat import S_IWUSR
@@ -43,6 +45,8 @@ STILL_SECONDS = 2
 REWRITE_SECONDS = 30
 # A result whose fate is unknown may yet be handed back. After this long it is posted anew.
 RETRY_SECONDS = 30
+# A result names its own patient, so it goes again at once if refused for this.
+RETAGGED = "patient_changed"
 # Marks a Doubt in the journal.
 DOUBT = "doubt"
 # Marks a line in the journal that only keeps its place among its sample's, and is not posted again.
@@ -69,10 +73,22 @@ class Event(TypedDict, total=False):
     fate_unknown: bool
 
 
-class Result(NamedTuple):
+@dataclass(frozen=True)
+class Result:
     accession: str
     text: str
     critical: bool
+    # Any other than "critical" and "normal". Earlier releases' journals lack it, so it tells no two results apart.
+    flag: str = field(default="", compare=False)
+
+    def __iter__(self) -> Iterator[object]:
+        return iter((self.accession, self.text, self.critical))
+
+    def shown(self) -> str:
+        return f"{self.text} ({self.flag})" if self.flag else self.text
+
+    def is_urgent(self) -> bool:
+        return self.critical or bool(re.fullmatch("(?i)HH|LL|AA|(crit|panic).*", self.flag))
 
 
 class Doubt(Result):
@@ -157,7 +173,7 @@ class ResultsFile:
         self.has_open_line = bool(lines[-1]) and not still
         results: list[Result] = []
         for number, line in enumerate(lines if still else lines[:-1], 1):
-            match [field.strip() for field in line.split("|")]:
+            match [part.strip() for part in line.split("|")]:
                 case [""]:
                     pass
                 case [accession, patient, value, flag] if "\ufffd" not in line:
@@ -166,7 +182,8 @@ class ResultsFile:
                     may_be_cut = number == len(lines) and "critical".startswith(flag.lower())
                     is_cut = may_be_cut and known(critical.accession).count(critical) > results.count(critical)
                     is_critical = is_cut or flag.lower() == "critical"
-                    results.append(critical._replace(critical=is_critical))
+                    other = "" if is_critical or flag.lower() == "normal" else flag
+                    results.append(replace(critical, critical=is_critical, flag=other))
                 case _ if line in self.reported:
                     pass
                 case _ if "\ufffd" in line:
@@ -220,6 +237,7 @@ class Rotation:
         stem, suffix, day = re.escape(file.stem), re.escape(file.suffix), r"[-_.]20\d\d-?\d\d-?\d\d[-_\d]*"
         self.names = re.compile(rf"{stem}(?:{suffix}\.(\d{{1,3}})|{suffix}{day}|{day}{suffix})(?:\.gz)?")
         self.read: set[tuple[int, int, int]] = set()
+        self.at_start = {version for *_, version in self.unread()}
 
     def move_on(self) -> ResultsFile | None:
         """Gives the file that has just lost the name to another, if one has."""
@@ -231,16 +249,16 @@ class Rotation:
                 return self.previous
         return None
 
-    def earlier_listings(self, known: Known) -> Iterator[list[Result]]:
-        """Of the earlier files that have changed, oldest first."""
+    def earlier_listings(self, known: Known) -> Iterator[tuple[int, list[Result]]]:
+        """Of the earlier files that have changed, oldest first. Those that lay there at the start come with their time."""
         if self.previous:
-            yield self.previous.read_if_changed(known) or []
-        for *_, file, version in sorted(self.unread()):
+            yield 0, self.previous.read_if_changed(known) or []
+        for written_ns, _, file, version in sorted(self.unread()):
             self.read.add(version)
             try:
                 rotated = ResultsFile(file, self.encoding)
                 with rotated.opened:
-                    yield rotated.read_to_end(known) or []
+                    yield written_ns if version in self.at_start else 0, rotated.read_to_end(known) or []
             except FileNotFoundError:
                 self.read.remove(version)  # It has been renamed again.
             except (OSError, EOFError, zlib.error) as problem:
@@ -261,9 +279,11 @@ class Journal:
 
     def __init__(self, file: Path) -> None:
         self.out = file.open("a+", encoding="utf-8")
+        self.written_ns = file.stat().st_mtime_ns
         self.out.seek(0)
-        whole, newline, _ = self.out.read().rpartition("\n")
-        self.out.truncate(len(whole + newline))  # A crash may have cut the last line short.
+        whole, newline, cut_short = self.out.read().rpartition("\n")
+        if cut_short:
+            self.out.truncate(len(whole + newline))
         self.earlier: list[str] = whole.splitlines()
 
     def add(self, records: Iterable[object]) -> None:
@@ -304,13 +324,13 @@ class Posts:
         self.failed = self.failures.keys() - done
         self.last_refs: dict[Result, str] = {}
         for accession, text, critical, *has_outcome in map(json.loads, self.taken.earlier):
-            if has_outcome == [UNCHANGED]:
-                self.history[accession].append(Result(accession, text, critical))
+            if has_outcome[:1] == [UNCHANGED]:
+                self.history[accession].append(Result(accession, text, critical, *has_outcome[1:]))
                 continue
             waiting = self.waiting[accession]
             if waiting and self.failures[waiting[-1].ref]:
                 waiting.pop()  # A result that failed is tried anew only while it is the latest.
-            post = self.take((Doubt if has_outcome == [DOUBT] else Result)(accession, text, critical))
+            post = self.take((Doubt if has_outcome[:1] == [DOUBT] else Result)(accession, text, critical, *has_outcome[1:]))
             # Earlier releases wrote a line only once its result had settled.
             if has_outcome and post.ref not in done:
                 waiting.append(post)
@@ -333,7 +353,7 @@ class Posts:
                 new.append(result)
         self.post(new, lambda line: self.still_stands(line, listed[line.accession]))
         if changed := [(sample, lines) for sample, lines in listed.items() if lines != self.last_listed.get(sample)]:
-            self.listings.add(changed)
+            self.listings.add((sample, [[*line] for line in lines]) for sample, lines in changed)
             self.last_listed.update(changed)
 
     def post_missed(self, results: list[Result]) -> set[str]:
@@ -374,7 +394,7 @@ class Posts:
                 f"{sample} is uncertain: ask the laboratory. Its file has lost {quoted(gone)} and now ends"
                 f" with the earlier {quoted(listed)}, but may be half written."
             )
-            doubt = Doubt(sample, text, listed.critical or gone.critical)
+            doubt = Doubt(sample, text, listed.is_urgent() or gone.is_urgent())
             if doubt != self.history[sample][-1]:
                 doubts.append(doubt)
         self.post(doubts)
@@ -384,10 +404,10 @@ class Posts:
         posts = []
         for result in new:
             if stands(result):
-                records.append([*result, UNCHANGED])
+                records.append([*result, UNCHANGED, result.flag])
                 self.history[result.accession].append(result)
             else:
-                records.append([*result, DOUBT if isinstance(result, Doubt) else True])
+                records.append([*result, DOUBT if isinstance(result, Doubt) else True, result.flag])
                 posts.append(self.take(result))
         if records:
             self.taken.add(records)
@@ -402,7 +422,7 @@ class Posts:
             ref, result = self.unsettled[waiting[0].ref] = waiting[0]
             # An id that was refused stays refused.
             cause = json.dumps([ref, *result]) + "+" * (self.failures[ref] - (ref in self.doubted))
-            self.pipe.send(cause, ref, result.text, urgent=result.critical, feed=True)
+            self.pipe.send(cause, ref, result.shown(), urgent=result.is_urgent(), feed=True)
 
     def on_settled(self, ref: str, event: Event) -> None:
         """One that failed is posted again, at the next start if not sooner, unless it has been amended by then."""
@@ -415,7 +435,7 @@ class Posts:
             self.outcomes.add([[ref, saved]])
             self.waiting[accession].popleft()
             if is_worth_repeating(event) and not self.waiting[accession]:
-                self.resting[accession] = post, time.monotonic()
+                self.resting[accession] = post, -math.inf if event.get("reason") == RETAGGED else time.monotonic()
         self.send_next(accession)
 
     def repeat_what_failed(self) -> None:
@@ -434,7 +454,7 @@ class Posts:
         if accession.upper() not in self.history:
             accession = accession.rstrip(".,?!") or accession
         history = self.history.get(accession.upper())
-        return (history[-1].text if history else "") or f"No result yet for {accession}"
+        return (history[-1].shown() if history else "") or f"No result yet for {accession}"
 
 
 class Rewrites:
@@ -480,7 +500,15 @@ def post_results(files: Rotation, posts: Posts, rewrites: Rewrites) -> None:
         posts.post_what_is_new(rewrites.pass_on(last, moved.still_seconds))
     # Read first and posted last, so that a rotation just now cannot put an amendment before its result.
     listed = files.current.read_if_changed(posts.known)
-    missed = {sample for earlier in files.earlier_listings(posts.known) for sample in posts.post_missed(earlier)}
+    missed: set[str] = set()
+    last_while_down: dict[str, Result] = {}
+    for written_ns, earlier in files.earlier_listings(posts.known):
+        missed |= posts.post_missed(earlier)
+        if written_ns > posts.taken.written_ns:
+            last_while_down.update({line.accession: line for line in earlier})
+    # One that was told before, and amended, may have come again.
+    gone = last_while_down.keys() - by_sample(listed or []).keys()
+    posts.post_doubts([line for it, line in last_while_down.items() if it in gone and line != posts.known(it)[-1]])
     rewrites.whole.update({sample: posts.known(sample) for sample in missed})
     if listed is not None and not (missed and files.current.has_changed()):
         posts.post_what_is_new(rewrites.pass_on(listed, files.current.still_seconds))
@@ -501,12 +529,12 @@ def may_amend(one: Result, other: Result) -> bool:
 
 
 def is_worth_repeating(outcome: Event) -> bool:
-    return bool(outcome.get("fate_unknown")) or outcome.get("reason") in ("expired", "earlier_send_voided")
+    return bool(outcome.get("fate_unknown")) or outcome.get("reason") in ("expired", "earlier_send_voided", RETAGGED)
 
 
 def quoted(result: Result) -> str:
     flag = "[critical] " if result.critical else ""
-    return f'"{flag}{result.text}"'
+    return f'"{flag}{result.shown()}"'
 
 
 def identity(stat: os.stat_result) -> tuple[int, int, int]:
@@ -557,7 +585,8 @@ class Answers:
                 where, index, text = message["conversation"], message["index"], self.posts.latest(accession)
                 ref, cause = f"answer {where} {index}", message["hash"] + text + "+" * failures
                 self.asked[ref] = message, failures
-                self.pipe.send(cause, ref, text, conversation=where, reply=index, seen=index)
+                # As a feed, it is not given the question's patient. The sample may be another's.
+                self.pipe.send(cause, ref, text, conversation=where, reply=index, feed=True)
                 return True
         return False
 

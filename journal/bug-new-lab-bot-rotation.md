@@ -12,4 +12,4 @@
 
 **Not taken.** Leaving out every unchanged line: a change to an amended result would then be the ward's last word. Finding the old file by its inode after a restart: inodes are used again, perhaps by another ward's file.
 
-**Cost.** A line that repeats one of an earlier file exactly, and is both written and rotated away while the bot is down, is taken as told. Two names for one analyte that share no word count as two analytes.
+**Cost.** A line that repeats one of an earlier file exactly, and is both written and rotated away while the bot is down, was taken as told. If it had been amended, the ward now hears that the sample is uncertain. Two names for one analyte that share no word count as two analytes.

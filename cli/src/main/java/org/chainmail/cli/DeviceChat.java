@@ -114,7 +114,8 @@ record DeviceChat(Device device, Duration patience) implements Chat {
     }
     switch (content.sendTo(to, OPTIONS.withId(send)).await(patience)) {
       case Outcome.Saved _ -> {}
-      case Outcome.Refused(Refusal why) when why == Refusal.RENAMED ->
+      case Outcome.Refused(Refusal why)
+          when why == Refusal.RENAMED || why == Refusal.PATIENT_CHANGED ->
           throw Rejection.refusal("its ward has just been renamed. Send it again");
       case Outcome.Refused(Refusal why) ->
           throw Rejection.error("it was not posted, because " + why.explanation());

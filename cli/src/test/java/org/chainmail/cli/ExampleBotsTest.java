@@ -295,6 +295,55 @@ class ExampleBotsTest {
   }
 
   @Test
+  void aLineThatCameAgainAndWasRotatedAwayWhileTheBotWasDownIsNotDroppedInSilence()
+      throws IOException {
+    postAResultAndItsAmendment();
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(() -> Files.readAllLines(folder.resolve("position.outcomes")).size() == 2);
+    bot.kill();
+    Files.setLastModifiedTime(folder.resolve("position.posted"), FileTime.fromMillis(0));
+    Files.writeString(folder.resolve("results.1"), HIGH);
+    Files.writeString(folder.resolve("results"), "");
+
+    startLabBot();
+
+    assertThat(saveNext()).contains("A1 is uncertain", "K 6.4", "K 4.1");
+  }
+
+  @Test
+  void aFlagIsShownAndAnAnswerTakesNoPatientFromItsQuestion() throws IOException {
+    Files.writeString(folder.resolve("results"), "A1|Bed 9|K 6.4|HH\n");
+    startLabBot();
+    JsonNode first = next("send");
+    assertThat(first.get("text").asText()).isEqualTo("A1 Bed 9: K 6.4 (HH)");
+    assertThat(first.get("urgent").asBoolean()).isTrue();
+    bot.kill();
+    startLabBot();
+    assertThat(next("send")).isEqualTo(first);
+
+    print(
+        "{'event':'message','conversation':'ward','index':4,'hash':'h','body':'result A1','corrected_by':null}");
+
+    JsonNode answer = next("send");
+    assertThat(answer.get("text")).isEqualTo(first.get("text"));
+    assertThat(answer.path("feed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aResultGoesAgainIfItsConversationHasAnotherPatient() throws IOException {
+    Files.writeString(folder.resolve("results"), HIGH);
+    startLabBot();
+    JsonNode first = next("send");
+    String refused = "'outcome':'refused','reason':'patient_changed'";
+
+    answer(first, refused);
+    answer(next("send"), refused);
+
+    assertThat(next("send").get("id")).isNotEqualTo(first.get("id"));
+  }
+
+  @Test
   void seatingRefusesWhatMayBeMergedCells() throws IOException {
     Files.writeString(
         folder.resolve("staff"), "ward,login\nWard 7,ada\n,ben\nWard 8,cleo\nWard 7,dan\n");

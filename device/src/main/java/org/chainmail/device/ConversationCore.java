@@ -182,7 +182,13 @@ public final class ConversationCore {
     boolean goesByItsQuestion =
         Content.citationIn(given).isPresent()
             && !required.contains(new Condition.About(Optional.empty()));
-    Payload payload = goesByItsQuestion ? implied.naming(implied.ofReply(given), given) : given;
+    Optional<Condition.StillAbout> question =
+        goesByItsQuestion ? implied.ofReply(given, options.seen()) : Optional.empty();
+    Payload payload = implied.naming(question.flatMap(Condition.StillAbout::patient), given);
+    if (question.isPresent()
+        && question.get().patient().equals(Content.in(payload).flatMap(Content::patient))) {
+      return requiring(question.get()).post(payload, options, watcher);
+    }
     return aboutItsTitle(payload, options)
         .map(
             about ->
@@ -704,7 +710,9 @@ public final class ConversationCore {
         known != null
             && !known.conversation().equals(id)
             && (line().contains(known.conversation())
-                || parts.wardParts.line(known.conversation()).contains(id));
+                || parts.wardParts.line(known.conversation()).contains(id)
+                || (known.outcome() instanceof Outcome.Saved
+                    && parts.wardParts.mayFollow(known.conversation(), id)));
     return known != null && related ? parts.conversations.get(known.conversation()) : active();
   }
 

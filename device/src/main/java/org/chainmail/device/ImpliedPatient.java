@@ -2,12 +2,16 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.chainmail.client.Item;
+import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.sending.Repeats;
@@ -19,25 +23,37 @@ import org.chainmail.protocol.MalformedException;
  * becomes of the title.
  */
 record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<SendId> send) {
-  /** That of the message which it answers, as that now stands. */
-  Optional<Patient> ofReply(Payload payload) {
+  /** That of the message which it answers, as its author saw that. Empty if there is none. */
+  Optional<Condition.StillAbout> ofReply(Payload payload, OptionalLong seen) {
     return Content.citationIn(payload).filter(cited -> cited.kind() == Citation.Kind.REPLY).stream()
         .flatMap(
-            cited -> history.parts().stream().flatMap(part -> in(history.of(part), cited).stream()))
+            cited ->
+                history.parts().stream()
+                    .flatMap(part -> in(history.of(part), cited, seen).stream()))
         .findAny();
   }
 
-  private Optional<Patient> in(MessageSource part, Citation cited) {
+  private Optional<Condition.StillAbout> in(MessageSource part, Citation cited, OptionalLong seen) {
     return part.tryBetween(cited.index(), cited.index())
         .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
         .filter(answered -> answered.content().filter(it -> !it.isRemark()).isPresent())
         .flatMap(
-            answered ->
-                new ConversationReading(parts.user(), part)
-                    .latest(answered, List.of())
-                    .standing()
-                    .content())
-        .flatMap(Content::patient);
+            answered -> {
+              Message standing =
+                  new ConversationReading(parts.user(), part)
+                      .latest(answered, List.of())
+                      .standing();
+              boolean isUnread =
+                  standing.conversation().equals(history.summary().id())
+                      && standing.index() > seen.orElse(Long.MAX_VALUE);
+              return (isUnread ? answered : standing)
+                  .content()
+                  .flatMap(Content::patient)
+                  .map(
+                      patient ->
+                          new Condition.StillAbout(
+                              Place.of(answered), answered.hash(), Optional.of(patient)));
+            });
   }
 
   /** A question that names nobody may have been asked under an earlier title. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
@@ -19,8 +20,10 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.people.Audience;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
 
 /**
  * Posts lab results to a ward. Critical ones are urgent, so they ask for acknowledgement.
@@ -55,6 +58,13 @@ public final class LabResultsBot {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         allSaved &= line.isBlank() || post(ward, line, seen.add(line, 1));
       }
+      Audience audience =
+          ward.summary()
+              .thenCompose(device.colleagues()::audience)
+              .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+              .join();
+      audience.cautions().forEach(System.err::println);
+      allSaved &= !audience.nobodyElse();
     }
     System.exit(allSaved ? 0 : 1);
   }
@@ -68,14 +78,30 @@ public final class LabResultsBot {
               + " skipped: expected accession|patient|result|flag, in UTF-8 or the ENCODING");
       return false;
     }
-    Content result = Content.of(fields.get(1) + ": " + fields.get(2));
-    Content content = fields.get(3).equalsIgnoreCase("critical") ? result.asUrgent() : result;
+    String flag = fields.get(3);
+    Content result =
+        Content.of(
+            fields.get(1)
+                + ": "
+                + fields.get(2)
+                + (flag.matches("(?i)|normal|critical") ? "" : " (" + flag + ")"));
+    Content content = flag.matches("(?i)HH|LL|AA|(crit|panic).*") ? result.asUrgent() : result;
     // An id is posted once, however often it is sent. A result is still wanted after an outage.
     String cause = ward.id() + line + (timesBefore == 0 ? "" : "|" + timesBefore);
     SendId id = SendId.startOf(Hash.digest(cause.getBytes(StandardCharsets.UTF_8)).bytes());
-    SendOptions options = SendOptions.DEFAULT.asFeed().withId(id).withExpiry(Duration.ofHours(12));
+    SendOptions options = SendOptions.DEFAULT.asFeed().withExpiry(Duration.ofHours(12));
 
-    Outcome outcome = content.sendTo(ward, options).await(PATIENCE);
+    Outcome outcome;
+    try {
+      // A result names its own patient, so it goes again if the conversation's has changed.
+      do {
+        outcome = content.sendTo(ward, options.withId(id)).await(PATIENCE);
+        id = id.next();
+      } while (outcome.equals(new Outcome.Refused(Refusal.PATIENT_CHANGED)));
+    } catch (ChainmailException | MalformedException e) {
+      System.out.println(fields.getFirst() + " not posted: " + e.getMessage());
+      return false;
+    }
     String report =
         switch (outcome) {
           case Outcome.Saved saved -> "saved as #" + saved.index();

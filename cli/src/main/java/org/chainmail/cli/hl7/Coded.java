@@ -5,6 +5,7 @@ import static org.chainmail.cli.hl7.Phrases.bracketed;
 import static org.chainmail.cli.hl7.Phrases.firstOf;
 import static org.chainmail.cli.hl7.Phrases.joined;
 
+import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,14 +42,19 @@ record Coded(String whole, List<Fields.Value> parts) {
     return code().contains(" ") || whole.contains(" & ") ? whole : label();
   }
 
-  /** With any other words that it has, and with a code that is part of the value, as in "3+". */
+  String withOtherWords() {
+    String label = Ascii.toLowerCase(label());
+    Stream<String> others =
+        Stream.of(part(9), part(5)).filter(it -> !label.contains(Ascii.toLowerCase(it)));
+    return joined(" ", label(), bracketed(joined("; ", others.distinct())));
+  }
+
+  /** Also with a code that may be part of the value, as in "3+" or "A^POS". */
   String inFull() {
-    Stream<String> others = Stream.of(part(9), part(5)).filter(it -> !label().contains(it));
     boolean codeSaysMore =
-        code().matches(part(3).isEmpty() ? ".*[<>=+:%/\\d].*" : ".*[<>=+:%/].*")
-            && !label().startsWith(code());
-    return joined(
-        " ", codeSaysMore ? code() : "", label(), bracketed(joined("; ", others.distinct())));
+        (part(part(1).isEmpty() ? 6 : 3).isEmpty() || code().matches(".*[<>=+:%/].*"))
+            && !Ascii.toLowerCase(label()).startsWith(Ascii.toLowerCase(code()));
+    return joined(" ", codeSaysMore ? code() : "", withOtherWords());
   }
 
   String code() {

@@ -56,7 +56,7 @@ final class Delivery {
 
   /** One ward's failure keeps nothing from another. */
   void run() throws Rejection, InterruptedException {
-    List<Report> reports = new ArrayList<>(ledger.relatedTo(arriving.facts().order()));
+    List<Report> reports = new ArrayList<>(ledger.relatedTo(arriving.facts()));
     reports.removeIf(it -> it.id().equals(arriving.id()));
     reports.add(arriving);
     for (Report report : reports) {

@@ -39,23 +39,35 @@ record Ledger(Chat chat, String sender) {
             bytes(out -> out.hash(use.results).bool(use.accepted).bool(use.isOld))));
   }
 
-  /** Every report that may be of that order, or of one that those may be of. */
-  List<Report> relatedTo(Order order) {
+  /** A correction can bear on other tests under its number too. */
+  private record Reach(Order order, boolean corrected) {
+    static Reach of(Report.Facts facts) {
+      return new Reach(facts.order(), facts.corrected());
+    }
+
+    boolean meets(Reach other) {
+      return (corrected || other.corrected
+              ? order.asCorrectionOf(other.order)
+              : order.with(other.order))
+          != Names.Agreement.DIFFERENT;
+    }
+  }
+
+  /** Every report that may be of that one's order, or of one that those may be of. */
+  List<Report> relatedTo(Report.Facts facts) {
     List<Report> related = new ArrayList<>();
     Set<Hash> taken = new HashSet<>();
-    List<Order> orders = new ArrayList<>(List.of(order));
+    List<Reach> orders = new ArrayList<>(List.of(Reach.of(facts)));
     for (int i = 0; i < orders.size(); i++) {
-      Order next = orders.get(i);
+      Reach next = orders.get(i);
       for (Hash id :
-          next.keys().stream().flatMap(it -> filedUnder(it).stream()).distinct().toList()) {
+          next.order.keys().stream().flatMap(it -> filedUnder(it).stream()).distinct().toList()) {
         Optional<Report> report = taken.contains(id) ? Optional.empty() : report(id);
-        if (report.isPresent()
-            && report.get().facts().order().with(next) != Names.Agreement.DIFFERENT) {
+        Optional<Reach> met = report.map(it -> Reach.of(it.facts())).filter(next::meets);
+        if (met.isPresent()) {
           taken.add(id);
-          related.add(report.get());
-          if (!orders.contains(report.get().facts().order())) {
-            orders.add(report.get().facts().order());
-          }
+          related.add(report.orElseThrow());
+          met.filter(it -> !orders.contains(it)).ifPresent(orders::add);
         }
       }
     }

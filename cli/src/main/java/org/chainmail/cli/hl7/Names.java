@@ -75,6 +75,10 @@ record Names(List<Name> all) {
     return equals(other) ? Agreement.SAME : with(other);
   }
 
+  boolean sharesAnIssuerWith(Names other) {
+    return !Collections.disjoint(issuersUnmatchedIn(NONE), other.issuersUnmatchedIn(NONE));
+  }
+
   private List<Long> issuersUnmatchedIn(Names other) {
     return all.stream()
         .filter(it -> other.all.stream().noneMatch(it::matches))

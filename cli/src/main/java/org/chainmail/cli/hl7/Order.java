@@ -30,9 +30,20 @@ record Order(
     List<Names> sample) {
 
   Agreement with(Order other) {
+    return with(other, test.withOptional(other.test));
+  }
+
+  /** A correction may name its analyte as the test, where the report named a panel. */
+  Agreement asCorrectionOf(Order other) {
+    return test.with(other.test) == DIFFERENT && numbersWith(other) == SAME
+        ? with(other, UNKNOWN)
+        : with(other);
+  }
+
+  private Agreement with(Order other, Agreement what) {
     Agreement who = patientWith(other);
     Agreement numbers = numbersWith(other);
-    Agreement what = test.withOptional(other.test);
+
     Agreement ofWhat = parent.withOptional(other.parent);
     List<Agreement> all = List.of(who, numbers, what, ofWhat);
     if (isTest != other.isTest || all.contains(DIFFERENT)) {

@@ -19,8 +19,12 @@ record OrderSegments(
     List<Fields> specimens,
     List<OrderSegments> earlier) {
 
-  /** A segment, and the notes that follow it. */
-  record Noted(Fields fields, List<String> notes) {
+  /** A segment, the notes that follow it, and the specimen that it follows. */
+  record Noted(Fields fields, List<String> notes, Optional<Fields> specimen) {
+    Noted(Fields fields, List<String> notes) {
+      this(fields, notes, Optional.empty());
+    }
+
     String notesAsShown() {
       return Phrases.joined("\n", notes.stream().flatMap(String::lines).map(it -> "  Note: " + it));
     }
@@ -84,7 +88,7 @@ record OrderSegments(
         }
         case "OBX" -> {
           notes = new ArrayList<>();
-          results.add(new Noted(segment, notes));
+          results.add(new Noted(segment, notes, specimens.reversed().stream().findFirst()));
         }
         case "SPM" -> {
           specimens.add(segment);

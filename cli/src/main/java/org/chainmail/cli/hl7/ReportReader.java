@@ -55,11 +55,11 @@ final class ReportReader {
     List<String> words = new ArrayList<>(List.of(patientLine(), title(), notes()));
     List<Result> facts = new ArrayList<>();
     Stage stage = corrected ? Stage.CORRECTED : preliminary ? Stage.PARTIAL : Stage.FINAL;
-    boolean hasGroups = results.stream().flatMap(ResultReader::shownGroup).distinct().count() > 1;
+    boolean hasGroups = ResultReader.haveGroups(results);
     String taken = taken();
     for (ResultReader result : results) {
       facts.add(result.facts(stage));
-      words.add(result.words(taken, hasGroups));
+      words.add(result.words(taken, hasGroups, specimenOf(result)));
     }
     if (cancelled || results.isEmpty()) {
       facts.add(
@@ -170,6 +170,14 @@ final class ReportReader {
         Stream.of(joined(", ", source)), order.specimens().stream().map(this::describe));
   }
 
+  private String specimenOf(ResultReader result) {
+    return result
+        .specimen()
+        .filter(_ -> order.specimens().size() > 1)
+        .map(it -> joined(", ", firstOf(it.first(2).get(2), it.get(2)), describe(it)))
+        .orElse("");
+  }
+
   /** Its type, method, site, description, reason for rejection, quality and condition. */
   private String describe(Fields specimen) {
     String at = Times.shown(specimen.first(17).component(1).subcomponents().getFirst().text());
@@ -178,7 +186,7 @@ final class ReportReader {
             .flatMap(
                 field ->
                     specimen.repeats(field).stream()
-                        .map(it -> field == 14 ? it.text() : Coded.of(it).inFull()));
+                        .map(it -> field == 14 ? it.text() : Coded.of(it).withOtherWords()));
     return joined(", ", joined(", ", parts), at.equals(taken()) ? "" : after(TAKEN, at));
   }
 
@@ -201,7 +209,7 @@ final class ReportReader {
         Coded.of(request.first(4)).names(),
         Names.of(
             firstOf(joined("|", Coded.within(link.component(1)).code(), link.get(2)), link.text())),
-        Names.of(taken()),
+        Times.names(request.get(7)),
         sample());
   }
 

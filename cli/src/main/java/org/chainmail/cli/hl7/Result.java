@@ -23,7 +23,13 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
      * It makes an earlier value final or adds to it, or stands for a report that has no results.
      */
     LEAVES_ALL,
-    CANCELS_THE_ORDER
+    CANCELS_THE_ORDER,
+    /** Its value is empty, which in HL7 may mean that it has not changed. */
+    GIVES_NO_VALUE;
+
+    boolean isAResult() {
+      return this == GIVES_A_VALUE || this == GIVES_NO_VALUE;
+    }
   }
 
   /**

@@ -86,7 +86,7 @@ public final class ResultPoster {
     if (known.isPresent()) {
       return known.get();
     }
-    int last = ledger.relatedTo(facts.order()).stream().mapToInt(Report::arrival).max().orElse(0);
+    int last = ledger.relatedTo(facts).stream().mapToInt(Report::arrival).max().orElse(0);
     Report report = new Report(id, message, last + 1, facts);
     ledger.file(report);
     return report;

@@ -7,9 +7,11 @@ import static org.chainmail.cli.hl7.Phrases.joined;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Fields.Value;
 import org.chainmail.cli.hl7.Result.Effect;
@@ -26,6 +28,8 @@ final class ResultReader {
   private static final Pattern BETWEEN_FLAGS = Pattern.compile("[,;&]\\s*|(?<=^\\w{1,2}) ");
   private static final Pattern AFTER_THE_READING =
       Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
+  private static final String NOTE = "\n  Note: ";
+  private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*\\d");
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
   private static final Set<String> PROSE = Set.of("TX", "FT");
@@ -63,19 +67,43 @@ final class ResultReader {
         && group().equals(group);
   }
 
-  /** It ties a sensitivity to its organism. In prose it only numbers the lines. */
-  Stream<String> shownGroup() {
-    return Stream.of(group()).filter(it -> !it.isEmpty() && !PROSE.contains(result.get(2)));
+  /** Its notes, if its value is no number, and so may only point to them. */
+  static String notesInPlaceOfANumber(String words) {
+    int notes = words.indexOf(NOTE);
+    return notes < 0 || A_NUMBER.matcher(words.substring(0, notes)).find()
+        ? ""
+        : words.substring(notes);
+  }
+
+  /** Groups tie sensitivities to organisms. In prose under one code they only number the lines. */
+  static boolean haveGroups(List<ResultReader> results) {
+    Map<String, List<ResultReader>> groups =
+        results.stream()
+            .filter(it -> !it.group().isEmpty())
+            .collect(Collectors.groupingBy(ResultReader::group));
+    return groups.size() > 1
+        && (groups.values().stream()
+                    .filter(it -> !it.stream().allMatch(ResultReader::isProse))
+                    .count()
+                > 1
+            || groups.values().stream()
+                .anyMatch(
+                    group -> group.stream().map(it -> it.result.get(3)).distinct().count() > 1));
+  }
+
+  private boolean isProse() {
+    return PROSE.contains(result.get(2));
+  }
+
+  Optional<Fields> specimen() {
+    return noted.specimen();
   }
 
   /** A result that has no stage of its own has its report's. */
   Result facts(Stage reports) {
     Stage stage =
         status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
-    Effect effect =
-        onlyConfirms() || status.equals(APPENDED)
-            ? Effect.LEAVES_ALL
-            : VOID.containsKey(status) ? Effect.VOIDS : Effect.GIVES_A_VALUE;
+
     Names code = Coded.of(result.first(3)).names();
     List<Value> oldCode =
         result.first(3).component(result.get(3).isEmpty() ? 2 : 1).subcomponents();
@@ -84,21 +112,33 @@ final class ResultReader {
             code.isEmpty() ? Names.of("unnamed") : code,
             Names.of(result.first(3).get(2)),
             Names.of(group()),
-            Names.of(taken()),
+            Times.names(result.get(14)),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
             oldCode.size() > 1,
-            PROSE.contains(result.get(2))),
+            isProse()),
         stage,
-        effect,
+        effect(),
         isCritical());
   }
 
-  String words(String ordersTime, boolean withGroup) {
+  private Effect effect() {
+    if (onlyConfirms() || status.equals(APPENDED)) {
+      return Effect.LEAVES_ALL;
+    }
+    if (VOID.containsKey(status)) {
+      return Effect.VOIDS;
+    }
+    return result.first(5).raw().isBlank() && !status.equals("I")
+        ? Effect.GIVES_NO_VALUE
+        : Effect.GIVES_A_VALUE;
+  }
+
+  String words(String ordersTime, boolean withGroup, String specimen) {
     String line =
         joined(
             " ",
             VOID.getOrDefault(status, ""),
-            firstOf(Coded.of(result.first(3)).label(), "Unnamed result") + ":",
+            firstOf(Coded.of(result.first(3)).withOtherWords(), "Unnamed result") + ":",
             onlyConfirms() ? CONFIRMED : value(),
             Coded.of(result.first(6)).asUnit(),
             bracketed(after("range ", String.join(", ", result.whole(7)))),
@@ -111,6 +151,7 @@ final class ResultReader {
                     ", ",
                     taken().equals(ordersTime) ? "" : after(ReportReader.TAKEN, taken()),
                     joined(", ", coded(20).map(Coded::label)),
+                    after("specimen ", specimen),
                     withGroup ? after("group ", group()) : "")),
             statusInWords());
     return joined("\n", line, noted.notesAsShown());
@@ -135,7 +176,7 @@ final class ResultReader {
                   ", ",
                   result.repeats(5).stream()
                       .map(it -> joined(" ", it.components().stream().map(Value::text))));
-          default -> String.join(PROSE.contains(result.get(2)) ? "\n" : " ~ ", result.whole(5));
+          default -> String.join(isProse() ? "\n" : " ~ ", result.whole(5));
         };
     return value.isBlank() ? NO_VALUE : value;
   }

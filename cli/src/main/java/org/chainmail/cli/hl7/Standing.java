@@ -4,6 +4,7 @@ import static org.chainmail.cli.hl7.Names.Agreement.DIFFERENT;
 import static org.chainmail.cli.hl7.Names.Agreement.SAME;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
@@ -75,6 +76,11 @@ final class Standing {
 
   private final Map<Piece, String> values = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
+  private final Map<Piece, String> notes = new HashMap<>();
+
+  /** The stage to which a later line without a value has raised a result. */
+  private final Map<Piece, Stage> confirmed = new HashMap<>();
+
   private final Set<Piece> critical = new HashSet<>();
   private final Set<Piece> hasReplaced = new HashSet<>();
   private final Set<Piece> inDoubt = new HashSet<>();
@@ -86,6 +92,7 @@ final class Standing {
   Standing(Collection<Report> all, Map<Piece, String> words) {
     reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
     words.forEach((piece, text) -> values.put(piece, ResultReader.readingIn(text)));
+    words.forEach((piece, text) -> notes.put(piece, ResultReader.notesInPlaceOfANumber(text)));
     values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
     List<Entry> entries = entries();
     entries.stream().filter(it -> it.result.critical()).forEach(it -> critical.add(it.piece));
@@ -151,12 +158,19 @@ final class Standing {
     ListMultimap<Long, Entry> byCode = ArrayListMultimap.create();
     for (Entry later : entries) {
       List<Long> codes = codesOf(later.result.subject());
-      if (later.result.effect() == Effect.GIVES_A_VALUE || later.result.effect() == Effect.VOIDS) {
+      if (later.result.effect() == Effect.LEAVES_ALL) {
+        codes.forEach(code -> confirm(later, byCode.get(code)));
+      } else if (later.result.effect().isAResult() || later.result.effect() == Effect.VOIDS) {
         Map<Hash, Agreement> orders = new HashMap<>();
         ListMultimap<Bearing, Entry> found = ArrayListMultimap.create();
         for (Entry other : Iterables.concat(Lists.transform(codes, byCode::get))) {
           Agreement order =
-              orders.computeIfAbsent(other.report.id(), _ -> orderOf(later).with(orderOf(other)));
+              orders.computeIfAbsent(
+                  other.report.id(),
+                  _ ->
+                      later.report.facts().corrected()
+                          ? orderOf(later).asCorrectionOf(orderOf(other))
+                          : orderOf(later).with(orderOf(other)));
           found.put(bearing(later, other, order), other);
         }
         found.removeAll(Bearing.NONE);
@@ -164,6 +178,18 @@ final class Standing {
       }
       codes.forEach(code -> byCode.put(code, later));
     }
+  }
+
+  private void confirm(Entry line, List<Entry> earlier) {
+    earlier.reversed().stream()
+        .filter(it -> it.result.effect().isAResult() && Kind.of(line).isOneWith(Kind.of(it)))
+        .findFirst()
+        .ifPresent(
+            it -> confirmed.put(it.piece, Comparators.max(stageOf(it), line.result.stage())));
+  }
+
+  private Stage stageOf(Entry entry) {
+    return confirmed.getOrDefault(entry.piece, entry.result.stage());
   }
 
   /** If it fits results that are not of one thing, it replaces only those that it names exactly. */
@@ -206,7 +232,7 @@ final class Standing {
   }
 
   private Bearing bearing(Entry later, Entry earlier, Agreement order) {
-    int rise = later.result.stage().compareTo(earlier.result.stage());
+    int rise = later.result.stage().compareTo(stageOf(earlier));
     if (order == DIFFERENT
         || later.report.isImported()
         || (rise <= 0 && later.report.message().equals(earlier.report.message()))
@@ -227,10 +253,21 @@ final class Standing {
     if (!mayReplace) {
       return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
     }
-    if (!isCertain) {
+    if (!isCertain || mayOnlyComment(later.result, earlier.result)) {
       return repeats(later, earlier) ? Bearing.NONE : Bearing.MAY_BE_MEANT;
     }
     return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
+  }
+
+  /** An empty line, or prose under the code of a measurement, need not be meant as a new value. */
+  private static boolean mayOnlyComment(Result later, Result earlier) {
+    return earlier.effect() == Effect.GIVES_A_VALUE
+        && earlier.stage() != Stage.AWAITED
+        && (later.effect() == Effect.GIVES_NO_VALUE
+            || (later.effect() == Effect.GIVES_A_VALUE
+                && later.subject().isProse()
+                && !earlier.subject().isProse()
+                && !earlier.subject().code().isEmpty()));
   }
 
   /** Their groups may only number them, so a shorter text may be meant to replace them all. */
@@ -243,7 +280,11 @@ final class Standing {
       return later.hasSuffix() ? Agreement.UNKNOWN : SAME; // It was found by its old code.
     }
     if (later.code().with(earlier.code()) != SAME) {
-      return DIFFERENT;
+      boolean mayBeCodedAnew =
+          later.name().with(earlier.name()) == SAME
+              && !later.code().sharesAnIssuerWith(earlier.code())
+              && later.group().with(earlier.group()) != DIFFERENT;
+      return mayBeCodedAnew ? Agreement.UNKNOWN : DIFFERENT;
     }
     Agreement group = later.group().withOptional(earlier.group());
     // Some laboratories date a result by its sample, and some by its measurement.
@@ -256,7 +297,15 @@ final class Standing {
 
   private boolean repeats(Entry later, Entry earlier) {
     return values.containsKey(later.piece)
-        && values.get(later.piece).equals(values.get(earlier.piece));
+        && values.get(later.piece).equals(values.get(earlier.piece))
+        && !notesDiffer(later, earlier);
+  }
+
+  /** One that has only been added to, as when the ward was phoned, does not. */
+  private boolean notesDiffer(Entry later, Entry earlier) {
+    String said = notes.getOrDefault(later.piece, "") + "\n";
+    String before = notes.getOrDefault(earlier.piece, "") + "\n";
+    return !said.contains(before) && !before.contains(said);
   }
 
   private boolean differs(Entry later, Entry earlier) {
@@ -264,14 +313,15 @@ final class Standing {
         && earlier.result.effect() != Effect.LEAVES_ALL
         && values.containsKey(earlier.piece)
         && values.containsKey(later.piece)
-        && !valuesIn.containsEntry(earlier.report.id(), values.get(later.piece));
+        && (!valuesIn.containsEntry(earlier.report.id(), values.get(later.piece))
+            || (earlier.twins == 1 && notesDiffer(later, earlier)));
   }
 
   /** The laboratory does not say whether what it reported before still holds. */
   private void cancel(Entry cancellation, List<Entry> all) {
     for (Entry other : all) {
       if (OLDEST_FIRST.compare(other, cancellation) < 0
-          && other.result.effect() == Effect.GIVES_A_VALUE
+          && other.result.effect().isAResult()
           && orderOf(other).with(orderOf(cancellation)) != DIFFERENT) {
         inDoubt.add(other.piece);
         bearsOn.put(cancellation.report.id(), other.report.id());
@@ -326,7 +376,8 @@ final class Standing {
 
   private static List<Long> codesOf(Subject subject) {
     return Stream.concat(
-            subject.code().all().stream().map(Names.Name::value), Stream.of(subject.oldCode()))
+            subject.code().and(subject.name()).all().stream().map(Names.Name::value),
+            Stream.of(subject.oldCode()))
         .filter(it -> it != 0)
         .distinct()
         .toList();

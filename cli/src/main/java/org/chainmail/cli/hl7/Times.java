@@ -33,6 +33,13 @@ final class Times {
         : stamp;
   }
 
+  /** Seconds tell two times apart only if both give them. */
+  static Names names(String stamp) {
+    Matcher at = TIME.matcher(stamp);
+    String second = at.matches() && at.group(4) != null ? shown(stamp) + ":" + at.group(4) : "";
+    return Names.of(shown(stamp), "minute").and(Names.of(second, "second"));
+  }
+
   /** Without an offset it has the header's, and failing that this computer's zone. */
   static OptionalLong millisOf(String stamp, String headersStamp, ZoneId local) {
     if (!TIME.matcher(stamp).matches()) {

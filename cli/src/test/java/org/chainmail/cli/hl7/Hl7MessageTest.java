@@ -33,6 +33,17 @@ class Hl7MessageTest {
   }
 
   @Test
+  void aResultSaysWhichOfSeveralOrganismsOrSpecimensItIsOf() throws Rejection {
+    String culture = "OBX|1|TX|ORG|1|E. coli\rOBX|2|TX|ORG|2|Klebsiella\rOBX|3|TX|MER|2|R\r";
+    String biopsies = "SPM|1|S1||TISS||||^Left\rOBX|1|ST|DX||Carcinoma\rSPM|2|S2||TISS||||^Right\r";
+
+    List<Received> reports = read(MSH + PID + OBR + culture + OBR + biopsies);
+
+    assertThat(reports.getFirst().text()).contains("Klebsiella (group 2)", "MER: R (group 2)");
+    assertThat(reports.getLast().text()).contains("Carcinoma (specimen S1, TISS, Left)");
+  }
+
+  @Test
   void eachOrderOfEachPatientIsAReportOfItsOwn() throws Rejection {
     List<Received> reports =
         read(
@@ -65,6 +76,9 @@ class Hl7MessageTest {
       textBlock =
           """
           NM|X||11.2|10^9/L => X: 11.2 10^9/L
+          CE|X||A^POS => X: A POS
+          CE|X||POS^Positive => X: Positive
+          NM|2345-7^X^LN^G0^X fasting^L||7.5 => X (X fasting): 7.5
           NM|X||11.2|10\\S\\9/L => X: 11.2 10^9/L
           NM|X||5|µg/L^micrograms a litre^UCUM => X: 5 µg/L
           SN|X||<^0.01 => X: < 0.01

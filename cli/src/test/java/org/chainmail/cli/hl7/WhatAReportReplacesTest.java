@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WhatAReportReplacesTest extends Laboratory {
   private static final String DOUBT = "\n" + Draft.IN_DOUBT;
@@ -30,6 +31,11 @@ class WhatAReportReplacesTest extends Laboratory {
           |P|2.5.1; |P|2.5.1; |T|2.5.1; stands
           |K||; |K&IMP||; |K&ADT||; stands
           |K||; |K|1|; |K|2|; stands
+          |UE|; |UE|; |K|; in doubt
+          |K||; |K^Potassium^L||; |2823-3^Potassium^LN||; in doubt
+          |K||; |G0^Glucose^L||; |G120^Glucose^L||; stands
+          ||A1|UE|||202701080830; |P1||UE|||20270108083005; |P1||UE|||20270108083040; stands
+          202701080830; 202701080830; 20270108083040; replaced
           |K||; |K||; |K|2|; in doubt
           |K||; |K^^L||; |2823-3^K^LN^K^^L||; replaced
           |K||; |F^^^2345-7^^LN||; |H2^^^2345-7^^LN||; stands
@@ -171,6 +177,31 @@ class WhatAReportReplacesTest extends Laboratory {
     post(report(1, "F", "K||6.9", "NA||131"), report(2, "F", "K||4.1", "NA||131"));
 
     assertThat(standing()).contains("6.9" + DOUBT, "4.1" + DOUBT).doesNotContain("131" + DOUBT);
+  }
+
+  @Test
+  void soAreTwoThatOnlyTheirNotesGive() throws Exception {
+    post(report(1, "F", "V||See note") + "NTE|1||6.4", report(2, "F", "V||See note") + "NTE|1||38");
+
+    assertThat(standing()).contains("6.4" + DOUBT, "38" + DOUBT);
+  }
+
+  @Test
+  void aPreliminaryValueDoesNotStrikeOutOneThatWasMadeFinal() throws Exception {
+    post(
+        report(1, "P", "K||6.4||||||P"),
+        report(2, "F", "K||||||||U"),
+        report(3, "P", "K||3.0||||||P"));
+
+    assertThat(standing()).contains("6.4 preliminary" + DOUBT, "3.0 preliminary" + DOUBT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NM|K||||||||F", "TX|K||Phoned to the ward||||||F"})
+  void aLineThatGivesNoValueStrikesNoneOut(String line) throws Exception {
+    post(report(1, "F", "K||6.9", "NA||113"), report(2, "C", "NA||131||||||C") + "OBX|2|" + line);
+
+    assertThat(standing()).contains("6.9" + DOUBT, "131").doesNotContain("113");
   }
 
   @Test

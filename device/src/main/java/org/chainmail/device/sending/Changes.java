@@ -10,6 +10,7 @@ import org.chainmail.client.UnsentChange;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.content.Partners;
 import org.chainmail.protocol.Control;
 
 /** Tells the user of the sends in an outbox that are no messages. */
@@ -45,13 +46,20 @@ public final class Changes {
         };
     if (ending.isPresent() && !SendOutcomes.isFounding(send)) {
       describe(send)
-          .map(
-              it ->
-                  "In “%s”, your change (%s) %s.".formatted(state.view().title(), it, ending.get()))
+          .map(it -> "In %s, your change (%s) %s.".formatted(nameOf(state), it, ending.get()))
           .map(Legible::line)
           .map(it -> new Notice(noticeOf(send), Notice.Kind.UNSENT, it, state.steps().wallMillis()))
           .ifPresent(state.listeners()::notice);
     }
+  }
+
+  static String nameOf(ConversationState state) {
+    String title = state.view().title();
+    return title.isEmpty()
+        ? Partners.evenIfLocked(state)
+            .map(it -> "your chat with " + it)
+            .orElse("conversation " + state.id())
+        : "“" + title + "”";
   }
 
   private static boolean comesLate(Refusal why) {

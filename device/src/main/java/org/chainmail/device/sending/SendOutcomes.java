@@ -696,8 +696,8 @@ final class SendOutcomes {
                 ? "its founding, or any message that waited behind that."
                 : "your last change to it.";
     String text =
-        "This device cannot tell what was saved in “%s”. Look there before you repeat %s"
-            .formatted(state.view().title(), what);
+        "This device cannot tell what was saved in %s. Look there before you repeat %s"
+            .formatted(Changes.nameOf(state), what);
     state
         .listeners()
         .notice(

@@ -21,7 +21,7 @@ class LabResultsBotTest extends HospitalTest {
       """
       A1001|Bed 4|sodium 139 mmol/L|normal
       A1002|Bed 9|potassium 6.4 mmol/L|critical
-      A1001|Bed 4|sodium 129 mmol/L|normal
+      A1001|Bed 4|sodium 129 mmol/L|LL
       A1001|Bed 4|sodium 139 mmol/L|normal
       """;
 
@@ -44,7 +44,7 @@ class LabResultsBotTest extends HospitalTest {
         .containsExactly(
             Content.of("Bed 4: sodium 139 mmol/L"),
             Content.of("Bed 9: potassium 6.4 mmol/L").asUrgent(),
-            Content.of("Bed 4: sodium 129 mmol/L"),
+            Content.of("Bed 4: sodium 129 mmol/L (LL)").asUrgent(),
             Content.of("Bed 4: sodium 139 mmol/L"));
   }
 

@@ -231,6 +231,24 @@ class RepeatedRequestsTest extends RestorableWard {
         () -> sister.run(it -> clear.accept(it.conversation(ward), it.newSendId())));
   }
 
+  @Test
+  void aCopyNeverSaysThatItsSendInTheSuccessorIsAnotherConversations() {
+    fill();
+    restoreAndGoOn();
+    request(Request.SEND, ID, "give insulin");
+    settle();
+    restart(true);
+
+    for (int i = 0; i < 1000; i++) {
+      request(Request.SEND, ID, "give insulin");
+      world.runFor(Duration.ofMillis(1));
+    }
+    settle();
+
+    assertThat(failures).isEmpty();
+    assertThat(outcomes).allMatch(Outcome.Saved.class::isInstance);
+  }
+
   private void repeatInACopy(BiConsumer<ConversationCore, SendId> change, Runnable undo) {
     Function<SendId, Outcome> outcomeUnder =
         id -> {

@@ -34,6 +34,8 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Extent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message has one line of versions, and one reading spans all the parts of a conversation. */
 class VersionsTest extends RestorableWard {
@@ -65,6 +67,27 @@ class VersionsTest extends RestorableWard {
         Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, held(doctor, "insulin?"))));
 
     assertThat(held(nurse, "10 units").content().flatMap(Content::patient)).contains(ADA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsRefusedIfThatWasChangedUnseen(boolean offline) {
+    post(nurse, Content.of("insulin?").about(ADA));
+    Message question = held(doctor, "insulin?");
+    if (offline) {
+      doctor.run(DeviceCore::suspend);
+    }
+    post(nurse, Content.of("insulin?").about(new Patient("Bo Lind", "456")).correcting(question));
+
+    post(
+        doctor,
+        ward,
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, question)),
+        PATIENT.withSeen(question.index()));
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
   }
 
   @Test

@@ -16,4 +16,6 @@ A successor cannot tell an acknowledgement from a message, so one can then wake 
 
 **Left.** All replicas crash before any host has heard: `QuietPhonesTest.anOrdinaryPushOfWhichTheAuthorityNeverHeardOutlastsEveryNode` is expected to fail.
 
+An independent check by a model also found that nodes list three hosts in different orders. A successor can then ask another host, which pushes again. Sorting the list is untried.
+
 **Tests.** `QuietPhonesTest.anOrdinaryPushOutlastsTheNodeThatHadYetToAskForIt`, and `RingerTest`.

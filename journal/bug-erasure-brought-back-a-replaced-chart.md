@@ -6,6 +6,8 @@
 
 **Fix.** `erase` ends its order before any version without which a kept message would have another file, patient, urgency or standing, and says so (`ErasureCut`).
 
+A second check showed that a device without the key saw no corrections, and erased as before. It now orders nothing, and exits with 4 (`OutboxIT`).
+
 **Cost.** It reads the messages that it keeps. Whatever follows the needed version stays until a later order.
 
 **Left.** `Conversation.eraseBefore` in Java orders exactly what it is given.

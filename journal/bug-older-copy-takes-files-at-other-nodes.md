@@ -15,4 +15,4 @@ A refused chunk is written all the same. Its name is logged by then, and a modif
 
 **Left.** Other shards hear of a file through reports, so for under a second they can save into a copy that lacks only that file. A copy that lacks nothing cannot be told from the original, which is refused in turn if it comes back.
 
-**Tests.** `OwnedBucketTest.whateverWasCalledSaved…`, and `BucketFilesTest.nodesThat…` and `aCopyThatIsMomentsOld…`.
+**Tests.** `OwnedBucketTest.whateverWasCalledSaved…`, and `BucketFilesTest.nodesThat…`. `aCopyThatIsMomentsOld…` passes without the new record too, since the marks give its copy away.

@@ -28,7 +28,8 @@ record LoginBindings(Ledger ledger) {
                 it ->
                     DirectoryChange.newBuilder()
                         .setSerial(ledger.seals.settledAt(Seals.Matter.ACCOUNT, login))
-                        .addAccounts(it));
+                        .addAccounts(it))
+            .or(() -> untying(login));
     return Bindings.newBuilder()
         .setSerial(ledger.directory.boundAt(user))
         .addAllRecords(
@@ -37,6 +38,15 @@ record LoginBindings(Ledger ledger) {
                 .map(it -> ledger.seals.seal(it.build()))
                 .toList())
         .build();
+  }
+
+  /** It outranks the tie that another device may still hold. */
+  private Optional<DirectoryChange.Builder> untying(String login) {
+    return Optional.of(
+            DirectoryChange.newBuilder()
+                .setSerial(ledger.seals.settledAt(Seals.Matter.INVITATIONS, login))
+                .addUninvited(login))
+        .filter(_ -> ledger.seals.settledAt(Seals.Matter.ACCOUNT, login) != 0);
   }
 
   /** The caller holds the ledger's lock. */

@@ -11,6 +11,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -106,20 +107,35 @@ final class EraseCommand extends DeviceAction {
     return worst;
   }
 
+  private static boolean isLocked(Message message) {
+    return message.legibility() == Message.Legibility.AWAITING_KEY;
+  }
+
+  /** With those that may be corrections. */
   private List<Message> correctionsFrom(long index, Conversation part) throws Exception {
     List<Message> found = new ArrayList<>();
     List<Item> page = await(part.from(index, PAGE));
     for (; !page.isEmpty(); page = await(part.from(page.getLast().index() + 1, PAGE))) {
-      Item.messagesIn(page).stream().filter(ErasureCut::isCorrection).forEach(found::add);
+      Item.messagesIn(page).stream()
+          .filter(it -> ErasureCut.isCorrection(it) || isLocked(it))
+          .forEach(found::add);
     }
     return found;
   }
 
   private int order(Conversation part, long wanted) throws Exception {
-    long before =
-        correctionsFrom(wanted, part).isEmpty()
-            ? wanted
-            : ErasureCut.atMost(wanted, List.of(part.id()), correctionsFrom(0, part));
+    List<Message> corrections =
+        correctionsFrom(wanted, part).isEmpty() ? List.of() : correctionsFrom(0, part);
+    Summary summary = part.summary().get();
+    // A device with no key at all shows nothing.
+    boolean keepsUnseen =
+        wanted <= summary.head().index() && summary.status().waitingFor().contains(Status.Wait.KEY);
+    if (keepsUnseen || corrections.stream().anyMatch(EraseCommand::isLocked)) {
+      tell(
+          "This device lacks a key, so it cannot tell what the later messages depend on, and ordered nothing. Try again when a member is online.");
+      return Exit.PENDING;
+    }
+    long before = ErasureCut.atMost(wanted, List.of(part.id()), corrections);
     if (before < wanted) {
       tell(
           "Everything from %d on is kept, since a later message would read differently without that version."
@@ -147,7 +163,7 @@ final class EraseCommand extends DeviceAction {
     List<Item> page = await(conversation.from(0, PAGE));
     for (; !page.isEmpty(); page = await(conversation.from(page.getLast().index() + 1, PAGE))) {
       for (Message message : Item.messagesIn(page)) {
-        boolean locked = message.legibility() == Message.Legibility.AWAITING_KEY;
+        boolean locked = isLocked(message);
         if (locked
             || message.letter().filter(l -> l.writtenAtMillis() >= cutoffMillis).isPresent()) {
           return new Expired(end, locked);

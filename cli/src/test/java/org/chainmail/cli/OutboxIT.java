@@ -165,6 +165,8 @@ class OutboxIT extends SharedWard {
     assertThat(ward.as("new", "status", "--json").succeeds().out())
         .contains(kept)
         .doesNotContain(left);
+    assertThat(ward.as("new", "erase", kept, "--before=1").exitsWith(Exit.PENDING).err())
+        .contains("ordered nothing");
     assertThat(ward.as("new", "erase", kept, "--keep-days=1").exitsWith(Exit.PENDING).err())
         .contains("lacks a key")
         .doesNotContain("No message is that old");

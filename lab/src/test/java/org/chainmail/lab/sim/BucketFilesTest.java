@@ -121,10 +121,8 @@ class BucketFilesTest {
   void uploadsThatAreTriedThroughAnOutageDoNotUseUpTheirUsersAllowance() {
     Ward it = Ward.withBucket();
     it.sendScan();
-    it.world.runFor(
-        Duration.ofMillis(500)); // Between two marks, so that an upload is first to fail.
     long before = it.relay.uploadsToTheBucket(it.ward.shard());
-    Runnable mend = it.bucket.takeDown();
+    Runnable mend = it.bucket.takeDownAtNextChunk();
 
     for (int attempt = 0; attempt < 10; attempt++) {
       it.tryUpload(it.doctor);

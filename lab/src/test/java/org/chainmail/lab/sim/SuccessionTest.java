@@ -22,6 +22,7 @@ import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.AuthorityKeys;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -30,7 +31,9 @@ import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Succession;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
@@ -78,6 +81,19 @@ class SuccessionTest extends SimulatedWard {
         .map(it -> it.text().orElseThrow())
         .containsExactly("overheard", "private");
     assertThat(openEpochs()).isNotEmpty().doesNotContainAnyElementsOf(thiefs);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "a device that the thief enrolled")
+  void aDeviceThatFirstHeardOfTheThiefsRootTakesTheRealSuccession() {
+    key.replace();
+    Succession real = site.authority().trust().keys().legacy().orElseThrow().succession();
+    AuthorityKeys device = new AuthorityKeys(stolen.publicKey());
+    assertThat(device.accepts(real)).isTrue();
+
+    device.pin(new RootKey(new Hash(1, 2, 3, 4)));
+
+    assertThat(device.accepts(real)).as("a device that the thief enrolled").isTrue();
   }
 
   @Test

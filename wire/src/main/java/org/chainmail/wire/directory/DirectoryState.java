@@ -347,7 +347,10 @@ public final class DirectoryState {
     return found.build();
   }
 
-  /** The serial of the last change that bound a login to a staff number or an account, or 0. */
+  /**
+   * The serial of the last change that bound a login to a staff number or an account, or untied it.
+   * 0 if none did.
+   */
   public long boundAt(UserId user) {
     return boundAt.getOrDefault(user.name(), 0L);
   }
@@ -360,6 +363,13 @@ public final class DirectoryState {
     change
         .getAccountsList()
         .forEach(it -> boundAt.merge(it.getUser(), change.getSerial(), Math::max));
+    if (change.getListingsCount() == 0) {
+      change
+          .getUninvitedList()
+          .forEach(
+              untied ->
+                  boundAt.computeIfPresent(untied, (_, at) -> Math.max(at, change.getSerial())));
+    }
     change.getListingsList().forEach(staff::list);
     change.getCertificatesList().forEach(this::add);
     if (change.getLeft()) {

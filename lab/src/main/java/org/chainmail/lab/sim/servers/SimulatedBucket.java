@@ -16,10 +16,17 @@ public final class SimulatedBucket implements Bucket {
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private int outages;
+  private boolean failsAtNextChunk;
 
   /** Gives the undoing. */
   public Runnable takeDown() {
     outages++;
+    return () -> outages--;
+  }
+
+  /** So that an upload is the first call to fail. Gives the undoing. */
+  public Runnable takeDownAtNextChunk() {
+    failsAtNextChunk = true;
     return () -> outages--;
   }
 
@@ -39,6 +46,10 @@ public final class SimulatedBucket implements Bucket {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
+    if (failsAtNextChunk && key.startsWith("shard-")) {
+      failsAtNextChunk = false;
+      outages++;
+    }
     ifUp().put(key, content.clone());
   }
 

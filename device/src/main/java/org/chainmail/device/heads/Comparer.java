@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import org.chainmail.protocol.Limits;
 import java.util.Optional;
 import org.chainmail.client.heads.Compared;
 import org.chainmail.device.chain.Chain;
@@ -41,6 +42,10 @@ record Comparer(
     }
   }
 
+  void catchUpWith(HeadCode code) {
+    examiner.onReceipt(code.head().receipt(), code.head().head().index(), false);
+  }
+
   Compared answer(Chain chain, HeadCode code, Optional<PrefixProof> fromRelay) {
     SignedHead theirs = code.head();
     HeadExchange exchange = examiner.exchange(chain.receipt(), prover(chain, code, fromRelay));
@@ -48,6 +53,7 @@ record Comparer(
     if (chain.evidence().isPresent()) {
       verdict = new Comparison.Forked(chain.evidence().get());
     } else {
+      requireConsistent(verdict, theirs, exchange, chain);
       act(verdict, theirs, chain);
     }
     // A side that was told of agreement must still hear of a fork.
@@ -64,6 +70,40 @@ record Comparer(
         relationOf(theirs.member(), chain),
         chain.receipt().head().index(),
         theirs.head().index());
+  }
+
+  /** Whether it accuses the relay, from a head that this device has yet to check. */
+  static boolean accusesFromAhead(Chain chain, HeadCode code) {
+    return code.head().head().index() > chain.receipt().head().index()
+        && chain.evidence().isEmpty()
+        && code.reply() instanceof HeadCode.Excuse(Obstacle obstacle)
+        && obstacle.isAlarming();
+  }
+
+  /**
+   * A receipt names a chain and its checkpoint, and those fix the roster. So no relay can have shown
+   * other members to someone whose receipt is for this device's own history.
+   */
+  private static void requireConsistent(
+      Comparison verdict, SignedHead theirs, HeadExchange exchange, Chain chain) {
+    if (verdict.equals(new Comparison.Incomparable(Obstacle.DIFFERENT_MEMBERS))
+        && knowsStateAt(theirs.head().index(), chain)
+        && !chain.contradicts(theirs.statement())
+        && exchange.compare(theirs.receipt()) instanceof Comparison.Agreed) {
+      throw new MalformedException(
+          "the code names other members than its own receipt does, so that device of %s is faulty or modified"
+              .formatted(theirs.member().subject()));
+    }
+  }
+
+  /** Just past a joiner's checkpoint, entries may name an earlier one, and so fit a false one too. */
+  private static boolean knowsStateAt(long index, Chain chain) {
+    long first = chain.firstIndex();
+    return index >= first
+        && chain.roster().hashAt(index).isPresent()
+        && (first == 0
+            || index - first >= Limits.BASE_REACH
+            || chain.receipt().head().index() - index < Limits.BASE_REACH);
   }
 
   private static JoinedProver prover(Chain chain, HeadCode code, Optional<PrefixProof> fromRelay) {

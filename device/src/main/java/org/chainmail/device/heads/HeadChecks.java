@@ -45,6 +45,8 @@ public final class HeadChecks {
   /** How long a check waits for a witness that is connected but silent. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private static final long LOOK_AGAIN_MILLIS = 100;
+
   /** Longer, because to go on without the answer may admit someone who was removed. */
   private static final Duration REMOVALS_PATIENCE = Duration.ofSeconds(12);
 
@@ -308,8 +310,22 @@ public final class HeadChecks {
           code.head().head().index(),
           chain.receipt().head().index(),
           steps.within(PATIENCE, Optional.empty(), conclude));
+    } else if (Comparer.accusesFromAhead(chain, code)) {
+      comparer.catchUpWith(code);
+      concludeOnceCaughtUp(code, steps.nowMillis() + PATIENCE.toMillis(), chain, result);
     } else {
       conclude.accept(Optional.empty());
+    }
+  }
+
+  /** At the other's head this device can judge for itself, and need take nobody's word. */
+  private void concludeOnceCaughtUp(
+      HeadCode code, long lastMillis, Chain before, Callback<Compared> result) {
+    Chain chain = chains.chain(code.conversation()).orElse(before);
+    if (Comparer.accusesFromAhead(chain, code) && steps.nowMillis() < lastMillis) {
+      steps.task(() -> concludeOnceCaughtUp(code, lastMillis, chain, result)).in(LOOK_AGAIN_MILLIS);
+    } else {
+      conclude(chain, code, Optional.empty(), result);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.liar;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -41,7 +42,6 @@ class DoubtfulComparisonTest extends Story {
   }
 
   @Test
-  @KnownIssue(failsAt = "accusations of an honest relay")
   void aMemberWhoLiesAboutTheRosterCannotHaveTheRelayAccused() {
     HeadExchange exchange =
         new HeadExchange(
@@ -52,7 +52,8 @@ class DoubtfulComparisonTest extends Story {
     HeadExchange.Author liar =
         new HeadExchange.Author(hospital.signerOf(bob), System.currentTimeMillis(), Access.NONE);
 
-    get(alice.heads().paste(exchange.open(liar, Optional.empty()).text()));
+    assertThatThrownBy(() -> get(alice.heads().paste(exchange.open(liar, Optional.empty()).text())))
+        .hasMessageContaining("device of bob is faulty or modified");
 
     assertThat(status(alice).alarms()).as("accusations of an honest relay").isEmpty();
   }

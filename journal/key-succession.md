@@ -56,4 +56,4 @@ A million devices would fetch 15 TB of marks, and 11 TB of revocations. That was
 ## Left
 
 A thief with a listed device can put a forged revocation or decree into a chain, through an honest relay. It has no mark, so a device that checks that entry afterwards finds a broken link (`SuccessionTest`).
-Giving it a mark would make his decree count everywhere. Having nodes refuse what their directory lacks would stop sends at any node that is cut off from the authority.
+Giving it a mark would make his decree count everywhere. Nodes that reach the authority [now refuse](bug-forgery-breaks-a-chain.md) what their directory lacks.

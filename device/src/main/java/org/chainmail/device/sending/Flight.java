@@ -118,7 +118,7 @@ final class Flight {
     return signed == null;
   }
 
-  /** In favour of a shorter run. That has the same first seq, so only one of them can land. */
+  /** In favour of a shorter or a newer run. That has the same first seq, so only one of them can land. */
   boolean isGivenUp() {
     return givenUp;
   }
@@ -133,6 +133,14 @@ final class Flight {
         && run.bytes() > RunSize.LEAST_BYTES + Sealer.MESSAGE_OVERHEAD_BYTES
         && (transmissions >= TRIES_AT_ONE_LENGTH
             || state.steps().nowMillis() - sentAtMillis > SLOW_TRY_MILLIS);
+  }
+
+  /** It may quote a word of the authority that the device has since ceased to believe. */
+  private boolean isChoreTurnedAway() {
+    return transmissions >= TRIES_AT_ONE_LENGTH
+        && run.sends.isEmpty()
+        && run.opens == null
+        && (rejectedAs == Failure.Reason.UNAVAILABLE || rejectedAs == Failure.Reason.MALFORMED);
   }
 
   private boolean hasJustLost() {
@@ -321,6 +329,10 @@ final class Flight {
   }
 
   private void transmit(Head previous, boolean beforeOffer) {
+    if (isChoreTurnedAway()) {
+      givenUp = true;
+      return;
+    }
     if (isTooLong()) {
       window.size.onTooLong(run.bytes());
       givenUp = true;

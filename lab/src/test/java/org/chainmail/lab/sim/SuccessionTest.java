@@ -1,5 +1,8 @@
 package org.chainmail.lab.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.chainmail.protocol.Warrant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -152,20 +155,80 @@ class SuccessionTest extends SimulatedWard {
     assertThat(messagesOn(sister, founded)).map(Message::index).containsExactly(1L);
   }
 
+  enum Forgery {
+    REVOCATION,
+    DEPARTURE,
+    POLICY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anHonestRelayLetsNoForgeryIntoAChain(Forgery forgery) {
+    assertTheWardOutlasts(forgery);
+  }
+
   @Test
   @KnownIssue(failsAt = "what a device that was away reads")
-  void aWardGoesOnThoughItsChainHoldsAForgedRevocation() {
+  void norDoesOneThatIsCutOffFromTheAuthority() {
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
     switchOff(nurse);
-    Revocation forged = Revocation.issue(new Hash(1, 2, 3, 4), nurse.user(), stolen);
-    appendToListOf(doctor, forged);
+    post(Forgery.REVOCATION);
+    undoings.forEach(Runnable::run);
+
+    assertTheWardOutlastsTheKey();
+  }
+
+  @Test
+  void theSendOfADeviceThatBelievedAForgeryLandsOnceTheKeyIsReplaced() {
+    switchOff(nurse);
+    appendToListOf(doctor, forgedRevocation());
     send(doctor, "before");
-    assertThat(sister.view(ward).orElseThrow().access().revoked()).contains(forged.certificate());
 
     doctor.setLie(ServerRole.RELAY, List::of);
     key.replace();
     restart(nurse);
 
     assertThat(messagesOn(nurse)).as("what a device that was away reads").hasSize(1);
+  }
+
+  private void assertTheWardOutlasts(Forgery forgery) {
+    switchOff(nurse);
+    post(forgery);
+    assertTheWardOutlastsTheKey();
+  }
+
+  private void assertTheWardOutlastsTheKey() {
+    send(sister, "before");
+    key.replace();
+    restart(nurse);
+
+    assertThat(messagesOn(nurse)).as("what a device that was away reads").hasSize(1);
+    assertThat(world.events()).noneMatch(Observation.Alarm.class::isInstance);
+  }
+
+  private void post(Forgery forgery) {
+    var chain = doctor.view(ward).orElseThrow().chain();
+    switchOff(doctor);
+    ModifiedDevice thief =
+        new ModifiedDevice(site, doctor.signer(), site.relay().addresses().getFirst());
+    settle();
+    Control control =
+        switch (forgery) {
+          case REVOCATION ->
+              new Control.Revoke(forgedRevocation(), Optional.of(new Control.Cutoff(0, 0, 1)));
+          case DEPARTURE ->
+              new Warrant.Departures(List.of(Revocation.departure(doctor.user(), 1, stolen)))
+                  .change();
+          case POLICY ->
+              RecordsPolicy.issue(1, Optional.of(new UserId("thief")), true, stolen)
+                  .change(chain.access());
+        };
+    assertThat(thief.post(chain, List.of(control)).head()).isNotEqualTo(chain.head());
+    settle();
+  }
+
+  private Revocation forgedRevocation() {
+    return Revocation.issue(new Hash(1, 2, 3, 4), nurse.user(), stolen);
   }
 
   private void appendToListOf(SimulatedDevice device, Revocation forged) {

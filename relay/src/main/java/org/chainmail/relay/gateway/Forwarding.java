@@ -63,7 +63,11 @@ record Forwarding(
     }
     try {
       if (frame.hasAppend()) {
-        screening.requireSound(frame.getAppend(), session.peer(), outlook.isLikelyToLand());
+        if (!screening.admits(frame.getAppend(), session.peer(), outlook.isLikelyToLand())) {
+          String detail = "the run quotes a word of the authority that its directory lacks";
+          fail(Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
+          return false;
+        }
         session.noteAppend();
       }
     } catch (MalformedException e) {

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import com.google.common.collect.Iterables;
 import static org.chainmail.protocol.MalformedException.requireAtMost;
 
 import com.google.protobuf.ByteString;
@@ -37,16 +38,18 @@ final class Screening {
   private static final int LISTED_HASHES = 256;
 
   private final Trust trust;
+  private final QuotedWords quoted;
   private final Predicate<Hash> isRevoked;
 
-  Screening(Trust trust, Predicate<Hash> isRevoked) {
+  Screening(Trust trust, Predicate<Hash> isRevoked, QuotedWords quoted) {
+    this.quoted = quoted;
     this.trust = trust;
     this.isRevoked = isRevoked;
   }
 
   /**
    * Gives the shard that a device's request is for, or throws {@link MalformedException}. An append
-   * has yet to pass {@link #requireSound}.
+   * has yet to pass {@link #admits}.
    */
   int shardOf(DeviceFrame frame) {
     return switch (frame.getKindCase()) {
@@ -98,7 +101,8 @@ final class Screening {
     return shards.iterator().next();
   }
 
-  void requireSound(Append run, Certificate device, boolean withSignatures) {
+  /** False if the run must wait for the directory to list something that it quotes. */
+  boolean admits(Append run, Certificate device, boolean withSignatures) {
     requireAtMost(run.getEntriesCount(), Limits.RUN_ENTRIES, "the number of entries in a run");
     List<Entry> entries = entries(run);
     long bodyBytes = 0;
@@ -111,6 +115,7 @@ final class Screening {
     requireAtMost(bodyBytes, Limits.BODY_BYTES, "the size of a run's bodies in bytes");
     Head previous = Protos.headBefore(run.getIndex(), run.getPrevious());
     requireSigned(!withSignatures || ProposedRun.isAuthentic(previous, entries, trust));
+    return !Iterables.any(entries, quoted::mustWait);
   }
 
   private static List<Entry> entries(Append run) {

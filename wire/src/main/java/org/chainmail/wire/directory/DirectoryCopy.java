@@ -41,6 +41,11 @@ public interface DirectoryCopy {
     directory().activeLevel().learn(signed);
   }
 
+  /** Whether it can count on hearing in a moment of all that the authority has signed. */
+  default boolean isInTouch() {
+    return false;
+  }
+
   /** Present while the copy is not being kept up to date. */
   default Optional<String> whyNotFollowing() {
     return Optional.empty();

@@ -258,6 +258,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     return Optional.ofNullable(trouble);
   }
 
+  @Override
+  public boolean isInTouch() {
+    return trouble == null;
+  }
+
   public void bindTo(MeterRegistry registry) {
     DirectoryState.bindTo(registry, this::directory);
     directory.bindHeadTo(registry);

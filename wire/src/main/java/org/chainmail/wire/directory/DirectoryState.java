@@ -1,5 +1,7 @@
 package org.chainmail.wire.directory;
 
+import java.util.HashMap;
+import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
@@ -55,6 +57,12 @@ public final class DirectoryState {
   private volatile Map<UserId, Long> supersessions = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
+  private volatile Set<Hash> decreed = ConcurrentHashMap.newKeySet();
+
+  /** The digests of revocations whose certificates were later revoked again, in other bytes. */
+  private final Set<Hash> relisted = ConcurrentHashMap.newKeySet();
+
+  private Map<UserId, Long> witnessesSince = new HashMap<>();
   private final Set<Hash> handedBack = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> boundAt = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
@@ -151,6 +159,21 @@ public final class DirectoryState {
 
   public boolean stands(Decree decree) {
     return !isRevoked(decree.id()) && decree.serial() >= supersededBelow(decree.subject());
+  }
+
+  /** Whether the directory holds these very bytes, though they may have been replaced since. */
+  public boolean holds(Decree decree) {
+    return decreed.contains(decree.id());
+  }
+
+  public boolean holds(Revocation revocation) {
+    return Arrays.equals(revoked.get(revocation.certificate()), revocation.encode())
+        || relisted.contains(Hash.digest(revocation.encode()));
+  }
+
+  /** How long the list of revocations was when a witness of this name was first certified. */
+  public synchronized long revocationsBefore(UserId witness) {
+    return witnessesSince.getOrDefault(witness, Long.MAX_VALUE);
   }
 
   public Staff staff() {
@@ -391,6 +414,7 @@ public final class DirectoryState {
       phones.apply(change.getSubscription());
     }
     if (change.hasDecreed()) {
+      Statements.decreesIn(change.getDecreed()).forEach(it -> decreed.add(it.id()));
       decrees.apply(change.getDecreed());
     }
     return made;
@@ -420,6 +444,9 @@ public final class DirectoryState {
     phones = other.phones;
     staff = other.staff;
     decrees = other.decrees;
+    decreed = other.decreed;
+    relisted.addAll(other.relisted);
+    witnessesSince = other.witnessesSince;
     departures = other.departures;
     supersessions = other.supersessions;
     serversAndOperators = other.serversAndOperators;
@@ -472,6 +499,13 @@ public final class DirectoryState {
     } else {
       addTo(serversAndOperators, certificate);
     }
+    if (certificate.role() == Role.WITNESS) {
+      noteWitness(certificate.subject());
+    }
+  }
+
+  private synchronized void noteWitness(UserId name) {
+    witnessesSince.putIfAbsent(name, (long) revocations.size());
   }
 
   private static void addTo(Map<UserId, List<Certificate>> held, Certificate certificate) {
@@ -490,7 +524,10 @@ public final class DirectoryState {
     } else if (revocation.isSupersession()) {
       supersessions.merge(revocation.subject(), revocation.serial(), Math::max);
     }
-    revoked.put(revocation.certificate(), revocations.getLast());
+    byte[] former = revoked.put(revocation.certificate(), revocations.getLast());
+    if (former != null && !Arrays.equals(former, revocations.getLast())) {
+      relisted.add(Hash.digest(former));
+    }
     revocationList = revocation.appendTo(revocationList);
     phones.remove(revocation.certificate());
     if (staff.remove(revocation)) {

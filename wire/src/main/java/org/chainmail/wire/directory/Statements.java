@@ -1,5 +1,7 @@
 package org.chainmail.wire.directory;
 
+import java.util.ArrayList;
+import org.chainmail.protocol.Decree;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,6 +37,13 @@ public final class Statements {
     each(decreed.getRestoreNoticesList(), RestoreNotice::decode, it -> it.isAuthentic(collector));
     each(decreed.getRotasList(), Rota::decode, it -> it.isAuthentic(collector));
     each(decreed.getHandoversList(), Handover::decode, it -> it.isAuthentic(collector));
+  }
+
+  static List<Decree> decreesIn(Decreed decreed) {
+    List<Decree> found = new ArrayList<>();
+    each(List.of(decreed.getRecordsPolicy()), RecordsPolicy::decode, found::add);
+    each(decreed.getRotasList(), Rota::decode, found::add);
+    return found;
   }
 
   private static <T> void each(

@@ -479,6 +479,11 @@ public final class SimulatedAuthority {
     }
 
     @Override
+    public boolean isInTouch() {
+      return machine.reaches(server);
+    }
+
+    @Override
     public void noteUse(Certificate device) {}
 
     @Override

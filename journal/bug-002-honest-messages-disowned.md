@@ -37,8 +37,17 @@ At a revocation each node makes up to three requests to the authority, and keeps
 
 **Left.** Without any record the old rule applies: for revocations from before this release, and where the witness missed a revocation and no node reached the authority within 8 s of it.
 Nobody trusted then saw when the last entries were made, so they are doubted, and readers are told to have their author confirm them (`UnwitnessedLastEntriesTest`). `TurnoverTest` once met the same in a power cut of every server, which took the witness's unsynced heads and kept the nodes down at the revocation.
-A lying relay can choose to miss the 8 s, and a device that is new to the ward then gives keys to whomever the thief added (`RevocationDatingTest`, expected to fail). That device sees just what it would if an honest founder had added her colleagues and lost her phone
-under 0.3.0. None of them can vouch for their own admission, so refusing keys there would cut her new phone off from the whole ward.
+
+**A fourth round, at level 3.** A lying relay can choose to miss the 8 s, and a device that was new to the ward then gave keys to whomever the thief added. Withholding keys wherever there is no dating was rejected:
+nobody dates a ward that the device's user had left, so a former admin's new phone would cut off all whom she added. The witness must tell "needed no date" from "was missed". Its copies now name the partitions that it owned,
+and it leaves one even for a user with no ward. It says *missed* of a revocation since level 3, and since its own first certificate, that no copy covers (`OwedDatings`). The device then goes on withholding keys, as it does while the witness is down,
+until someone who was there before the addition vouches for it (`UnvouchedSeats`). It never doubts its own user's admission, or a founder's additions could be vouched for by nobody.
+`aNewDeviceDoubtsItThoughTheWitnessHadNoDiskAtTheRevocation` failed before. The first try failed too, since merging two owners' answers dropped the new field.
+
+It costs up to 32 bytes in each copy. After such a miss, honest newcomers since whose addition no earlier member has written get no key from a new device until an admin seats them again, and that device asks the witness every 15 s.
+Left: a colleague whom the thief adds along with his accomplice cannot tell that from the way in which every ward is filled (`norDoesSomeoneWhomTheThiefAddedToo`, expected to fail). Nor can a witness that is new since the revocation say that it was missed.
 
 **No rule can clear the honest message.** In one history a phone writes while the witnesses are down, nobody reads it, and the nodes are down at the revocation. In another a lying relay plays dead at the revocation, and the thief then writes the same bytes.
 The authority, the witnesses and the members see the same in both. Believing a node's late word, or keeping the dating open for it, would pass the thief's order too. `RevocationDatingTest.itStandsIfBothWereDown` is expected to fail.
+A pledge to the authority, while no witness answers, would tell the two apart whenever it arrived. But a receipt cannot wait for it, since chat goes on without the authority, so the same two histories return with one more cut link.
+It would also put every device's pledges on the authority's replicated disks during a witness's outage. It was not built.

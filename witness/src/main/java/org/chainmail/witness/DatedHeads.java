@@ -11,6 +11,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +47,24 @@ record DatedHeads(ConversationStore store) {
     putSynced(
         new Encoder().u8(DATED).hash(device),
         begunMillis == 0 ? Changes.NOTHING : Longs.toByteArray(begunMillis));
+  }
+
+  /** The partitions whose owners are known, from their copies, to have dated a revocation. */
+  BitSet covered(Hash device) {
+    byte[] stored = store.facts().get(RECORDS, coverageKey(device).toBytes());
+    return stored == null ? new BitSet() : BitSet.valueOf(stored);
+  }
+
+  void putCovered(Hash device, BitSet partitions) {
+    BitSet all = covered(device);
+    all.or(partitions);
+    if (!all.isEmpty()) {
+      putSynced(coverageKey(device), all.toByteArray());
+    }
+  }
+
+  private static Encoder coverageKey(Hash device) {
+    return new Encoder().u8(DATED).hash(device).u8(1);
   }
 
   long begunMillis(Hash device) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,12 +94,18 @@ final class DatingCopies {
     askedAtNanos.row(node).clear();
   }
 
-  void leave(Hash device, Collection<ConversationId> conversations) {
+  /** A copy that names {@code partitions} says that their other conversations needed no date. */
+  void leave(Hash device, Collection<ConversationId> conversations, BitSet partitions) {
     awaited.keySet().forEach(node -> askedAtNanos.row(node).putIfAbsent(device, startedAtNanos));
-    for (List<ConversationId> some :
-        Iterables.partition(conversations, LastHeadsFrames.CONVERSATIONS_PER_COPY)) {
+    Iterable<List<ConversationId>> batches =
+        conversations.isEmpty() && !partitions.isEmpty()
+            ? List.of(List.of())
+            : Iterables.partition(conversations, LastHeadsFrames.CONVERSATIONS_PER_COPY);
+    for (List<ConversationId> some : batches) {
       KeptDating.Claims.Builder claims =
-          KeptDating.Claims.newBuilder().setDevice(Protos.bytes(device));
+          KeptDating.Claims.newBuilder()
+              .setDevice(Protos.bytes(device))
+              .setPartitions(Protos.bytes(partitions.toByteArray()));
       for (ConversationId id : some) {
         claims
             .addPartsBuilder()
@@ -197,6 +204,7 @@ final class DatingCopies {
       heads.fixPledge(id, device);
     }
     heads.putDated(device, 0);
+    heads.putCovered(device, BitSet.valueOf(claims.getPartitions().toByteArray()));
   }
 
   /** They are of that node's shards alone, so the revocation does not count as dated. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
@@ -61,6 +63,7 @@ final class Datings {
   private final ConversationStore store;
   private final DatedHeads heads;
   private final DatingCopies copies;
+  private final OwedDatings owed;
   private final DirectoryState directory;
   private final Predicate<ConversationId> owned;
   private final Consumer<HeldCopy> otherOwners;
@@ -89,6 +92,7 @@ final class Datings {
     clock = around.clock();
     this.nanoTime = nanoTime;
     heads = new DatedHeads(store);
+    owed = new OwedDatings(directory, around.signer().certificate().subject());
     copies = new DatingCopies(heads, directory, around.signer(), around.trust(), nanoTime);
     seen =
         Optional.ofNullable(store.facts().get(WitnessTuning.RECORDS, PROGRESS))
@@ -126,10 +130,20 @@ final class Datings {
   }
 
   private void share(Hash device, Set<ConversationId> conversations) {
-    copies.leave(device, conversations);
+    copies.leave(device, conversations, ownedPartitions());
     for (ConversationId id : conversations) {
       otherOwners.accept(CopyMaker.of(id).addDatings(heads.get(id, device, false)).build());
     }
+  }
+
+  private BitSet ownedPartitions() {
+    BitSet partitions = new BitSet();
+    if (directory.level().isAtLeast(Level.THREE)) {
+      IntStream.range(0, Pairing.PARTITIONS)
+          .filter(shard -> owned.test(new ConversationId(shard, Hash.ZERO)))
+          .forEach(partitions::set);
+    }
+    return partitions;
   }
 
   /** So that a loss of power does not pass for a long absence. */
@@ -247,8 +261,16 @@ final class Datings {
             || !directory.isRevoked(device)
             || isBehind()
             || copies.recall(device);
-    return DatedHeads.readableThrough(
-        heads.get(id, device, mayGrow), closed ? Long.MAX_VALUE : readable);
+    Dating dating =
+        DatedHeads.readableThrough(
+            heads.get(id, device, mayGrow), closed ? Long.MAX_VALUE : readable);
+    boolean missed =
+        !closed
+            && dating.getHeadsCount() == 0
+            && heads.begunMillis(device) == 0
+            && !heads.covered(device).get(id.shard() % Pairing.PARTITIONS)
+            && owed.includes(device);
+    return dating.toBuilder().setMissed(missed).build();
   }
 
   /** The directory grows on another thread. */

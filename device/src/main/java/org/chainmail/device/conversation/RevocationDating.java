@@ -159,6 +159,7 @@ final class RevocationDating {
     boolean closed =
         !dating.getOpen()
             && view.roster().isVerified()
+            && !(dating.getMissed() && new UnvouchedSeats(state, device).exist())
             && told.stream()
                 .allMatch(
                     head -> head.index() <= view.head().index() && !head.hash().equals(Hash.ZERO));

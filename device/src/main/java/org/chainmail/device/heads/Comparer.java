@@ -1,6 +1,5 @@
 package org.chainmail.device.heads;
 
-import org.chainmail.protocol.Limits;
 import java.util.Optional;
 import org.chainmail.client.heads.Compared;
 import org.chainmail.device.chain.Chain;
@@ -9,6 +8,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Frontier;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Comparison;
@@ -81,8 +81,8 @@ record Comparer(
   }
 
   /**
-   * A receipt names a chain and its checkpoint, and those fix the roster. So no relay can have shown
-   * other members to someone whose receipt is for this device's own history.
+   * A receipt names a chain and its checkpoint, and those fix the roster. So no relay can have
+   * shown other members to someone whose receipt is for this device's own history.
    */
   private static void requireConsistent(
       Comparison verdict, SignedHead theirs, HeadExchange exchange, Chain chain) {
@@ -96,7 +96,9 @@ record Comparer(
     }
   }
 
-  /** Just past a joiner's checkpoint, entries may name an earlier one, and so fit a false one too. */
+  /**
+   * Just past a joiner's checkpoint, entries may name an earlier one, and so fit a false one too.
+   */
   private static boolean knowsStateAt(long index, Chain chain) {
     long first = chain.firstIndex();
     return index >= first

@@ -118,7 +118,10 @@ final class Flight {
     return signed == null;
   }
 
-  /** In favour of a shorter or a newer run. That has the same first seq, so only one of them can land. */
+  /**
+   * In favour of a shorter or a newer run. That has the same first seq, so only one of them can
+   * land.
+   */
   boolean isGivenUp() {
     return givenUp;
   }

@@ -29,6 +29,7 @@ public final class MergedDatings {
         .addAllHeads(union(one.getHeadsList(), other.getHeadsList()))
         .addAllPledged(union(one.getPledgedList(), other.getPledgedList()))
         .setOpen(one.getOpen() || other.getOpen())
+        .setMissed(one.getMissed() && other.getMissed())
         .setBegunMs(
             bothTimed
                 ? Math.min(one.getBegunMs(), other.getBegunMs())

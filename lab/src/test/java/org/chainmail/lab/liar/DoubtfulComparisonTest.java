@@ -1,14 +1,13 @@
 package org.chainmail.lab.liar;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.evidence.HeadExchange;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,8 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.junit.jupiter.api.Test;
-import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.checker.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,11 +8,14 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.heads.Compared;
 import org.chainmail.device.host.Callback;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.HeadCode;
 import org.chainmail.protocol.evidence.HeadExchange;
 import org.chainmail.protocol.evidence.Obstacle;
+import org.junit.jupiter.api.Test;
 
 /** The doctor is one message ahead of the nurse, and his code says that their members differ. */
 class FalseExcuseTest extends SimulatedWard {

@@ -18,6 +18,8 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whether an entry came before a revocation does not depend on who was online. */
 class RevocationDatingTest extends SimulatedWard {
@@ -207,7 +209,6 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "who gets no key")
   void aNewDeviceDoubtsItThoughTheWitnessHadNoDiskAtTheRevocation() {
     UserId outsider = enrol("outsider").user();
     site.witnesses().forEach(witness -> witness.machine().kill());
@@ -222,6 +223,127 @@ class RevocationDatingTest extends SimulatedWard {
                 view.roster().cutoffs().unconfirmed(), view.roster().presumedSeats(view.chain())))
         .as("who gets no key")
         .containsExactly(outsider);
+  }
+
+  @Test
+  void norDoesItHelpTheThiefToLeaveAndHaveHisAccompliceWrite() {
+    SimulatedDevice outsider = enrol("outsider");
+    SimulatedDevice fresh = letAThiefSeatAndLeaveUndated(outsider);
+
+    send(fresh, "the patient's name is");
+    restart(outsider);
+
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(messagesOn(outsider)).noneMatch(it -> it.content().isPresent());
+  }
+
+  @Test
+  void norDoesSomeoneWhomTheFirstHasAddedSince() {
+    SimulatedDevice outsider = enrol("outsider");
+    SimulatedDevice porter = enrol("porter");
+    change(letAThiefSeatAndLeaveUndated(outsider), seating(porter.user()));
+
+    assertWithholdsKeys(porter, outsider.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "who gets no key")
+  void norDoesSomeoneWhomTheThiefAddedToo() {
+    UserId outsider = enrol("outsider").user();
+    SimulatedDevice porter = enrol("porter");
+    switchOff(porter);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    List<Control.Seat> both =
+        List.of(new Control.Seat(outsider, false), new Control.Seat(porter.user(), false));
+    var _ = letAThiefSeat(new Control.Members(List.of(), both), _ -> {});
+    forgetUnfinishedDatings();
+    restart(porter);
+
+    assertWithholdsKeys(porter, outsider);
+  }
+
+  @Test
+  void anAdminEndsTheDoubtBySeatingThatPersonAgain() {
+    SimulatedDevice porter = enrol("porter");
+    SimulatedDevice fresh = letAThiefSeatAndLeaveUndated(porter);
+    send(fresh, "give dose");
+    restart(porter);
+
+    change(fresh, seating(porter.user()));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(porter)).singleElement().matches(it -> it.content().isPresent());
+  }
+
+  @Test
+  void aSecondNewDeviceDoesNotTakeTheFirstForAWitness() {
+    SimulatedDevice outsider = enrol("outsider");
+    send(letAThiefSeatAndLeaveUndated(outsider), "who is that?");
+    SimulatedDevice second = enrol("nurse");
+    settle();
+    send(second, "the patient's name is");
+
+    assertWithholdsKeys(second, outsider.user());
+  }
+
+  private void assertWithholdsKeys(SimulatedDevice device, UserId from) {
+    world.runFor(Duration.ofMinutes(1));
+    var view = device.view(ward).orElseThrow();
+    assertThat(
+            Sets.union(
+                view.roster().cutoffs().unconfirmed(), view.roster().presumedSeats(view.chain())))
+        .as("who gets no key")
+        .contains(from);
+  }
+
+  private SimulatedDevice letAThiefSeatAndLeaveUndated(SimulatedDevice outsider) {
+    switchOff(outsider);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice fresh =
+        letAThiefSeat(
+            new Control.Members(
+                List.of(sister.user()), List.of(new Control.Seat(outsider.user(), true))),
+            chain ->
+                modified(outsider).post(chain, List.of(new Control.Members(List.of(), List.of()))));
+    forgetUnfinishedDatings();
+    world.runFor(Duration.ofMinutes(1));
+    return fresh;
+  }
+
+  enum Disks {
+    KEPT,
+    LOST_AFTERWARDS,
+    LOST_AT_THE_REVOCATION
+  }
+
+  /** No ward that she has left is dated. */
+  @ParameterizedTest
+  @EnumSource
+  void whoeverAFormerAdminAddedGetsANewDevicesKey(Disks disks) {
+    SimulatedDevice porter = enrol("porter");
+    change(sister, seating(porter.user()));
+    change(sister, new Control.Members(List.of(sister.user()), List.of()));
+    switchOff(sister);
+    if (disks == Disks.LOST_AT_THE_REVOCATION) {
+      site.witnesses().forEach(witness -> witness.machine().kill());
+    }
+    revoke(sister);
+    world.runFor(Duration.ofMinutes(1));
+    if (disks != Disks.KEPT) {
+      forgetUnfinishedDatings();
+    }
+    SimulatedDevice fresh = enrol("doctor");
+    world.runFor(Duration.ofMinutes(1));
+    if (disks == Disks.LOST_AT_THE_REVOCATION) {
+      send(nurse, "welcome");
+      world.runFor(Duration.ofMinutes(1));
+    }
+    switchOff(doctor, nurse);
+
+    send(fresh, "give dose");
+
+    assertThat(messagesOn(porter).getLast().text()).contains("give dose");
   }
 
   @Test

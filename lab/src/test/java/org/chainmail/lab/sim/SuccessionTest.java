@@ -1,8 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.chainmail.protocol.Warrant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -38,9 +35,12 @@ import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Succession;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A thief has the authority's key, and the relay helps him. */
 class SuccessionTest extends SimulatedWard {

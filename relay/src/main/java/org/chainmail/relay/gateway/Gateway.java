@@ -107,7 +107,8 @@ public final class Gateway implements Gate {
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
     files = bucket.map(it -> new FileTransfers(it, scheduler, meters));
-    Screening screening = new Screening(trust, mirror.directory()::isRevoked, new QuotedWords(mirror));
+    Screening screening =
+        new Screening(trust, mirror.directory()::isRevoked, new QuotedWords(mirror));
     requests =
         new RequestRouter(
             cluster, screening, mirror, revocations, this::route, scheduler::spawn, meters, files);

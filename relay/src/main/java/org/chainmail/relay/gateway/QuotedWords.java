@@ -11,8 +11,9 @@ import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.DirectoryState;
 
 /**
- * Holds the revocations and decrees that an entry quotes against the directory. Only what that lists
- * outlasts a change of the authority's key, so a thief's forgery would break the chain for good.
+ * Holds the revocations and decrees that an entry quotes against the directory. Only what that
+ * lists outlasts a change of the authority's key, so a thief's forgery would break the chain for
+ * good.
  */
 record QuotedWords(DirectoryCopy mirror) {
   /** A node that is cut off cannot tell a forgery from news, and chat must go on. */

@@ -1,8 +1,8 @@
 package org.chainmail.relay.gateway;
 
-import com.google.common.collect.Iterables;
 import static org.chainmail.protocol.MalformedException.requireAtMost;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,13 +1,13 @@
 package org.chainmail.wire.directory;
 
-import java.util.HashMap;
-import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package org.chainmail.wire.directory;
 
-import java.util.ArrayList;
-import org.chainmail.protocol.Decree;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.RecordsPolicy;

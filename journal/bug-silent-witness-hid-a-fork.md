@@ -14,4 +14,6 @@
 
 **What it rests on.** A handshake takes 2 ms, so the other witnesses need a core for every 4,000 devices that come. [Sizing](../docs/sizing.md) says so.
 
+**On real processes** one of two witnesses was frozen, once at each size, on a machine with five to ten times more work than cores. Of 700 devices, all had moved after 14 s. Of 8,700, under half had after 15 s, and one change of members took 81 s, which was not traced. The generator ran 10 s late there. **So the 15 s are not shown for a large crowd.**
+
 **Test.** `SilentWitnessTest.soAreAllTheDevicesOfAFullOne`, which was expected to fail. A handshake costs nothing there.

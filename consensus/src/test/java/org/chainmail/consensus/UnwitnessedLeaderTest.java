@@ -5,6 +5,7 @@ import static org.chainmail.consensus.TestCluster.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -204,6 +205,7 @@ class UnwitnessedLeaderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 1000})
   void norIfTheyAllRestartBeforeTheyHaveHeard(int lostEntries) {
+    haveAllHearOfAReceipt();
     TestNode leader = commitUnwitnessed("give dose");
     Position lost = Positions.of(furthest().getTerm(), furthest().getIndex() + lostEntries);
     for (TestNode node : cluster.nodes) {
@@ -239,6 +241,7 @@ class UnwitnessedLeaderTest {
 
   @Test
   void whatGotItsReceiptAfterAnOutageIsKeptThoughTheShardCloses() {
+    haveAllHearOfAReceipt();
     commitUnwitnessed("give dose");
     for (TestNode node : cluster.nodes) {
       await().until(() -> hasNotedTheLastReceipt(node));
@@ -252,6 +255,29 @@ class UnwitnessedLeaderTest {
 
     assertThat(cluster.leader(0).commands(0)).contains("give dose", "stop dose");
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+  }
+
+  /** A replica that has heard of none has nothing to note, and only an outage shows which have. */
+  private void haveAllHearOfAReceipt() {
+    for (TestNode node : cluster.nodes) {
+      await()
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(500))
+          .until(
+              () -> {
+                if (hasNotedTheLastReceipt(node)) {
+                  return true;
+                }
+                witness.cutOff = witness.cutOff.isEmpty() ? ALL : Set.of();
+                for (TestNode any : cluster.nodes) {
+                  var _ = any.machines.get(0).propose("weigh");
+                }
+                return false;
+              });
+    }
+    witness.cutOff = Set.of();
+    cluster.commit(0, "measure");
+    cluster.awaitSettled();
   }
 
   private static boolean hasNotedTheLastReceipt(TestNode node) throws IOException {

@@ -10,6 +10,8 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Send;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.lab.known.KnownIssue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,5 +45,29 @@ class NoWitnessTest {
       thaw.run();
     }
     assertThat(saved(stop).index()).isEqualTo(first + 1);
+  }
+
+  /** The nodes cannot tell this from having been resumed from snapshots. */
+  @Test
+  @Hospital.Witnesses(3)
+  @KnownIssue(failsAt = "a send while two of three witnesses are up")
+  void chatGoesOnWithoutADeadWitnessAfterABreakFromTheOtherTwo() {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    cluster.witnesses().forEach(Server::kill);
+    Send stop = ward.send("stop dose");
+    eventually(() -> cluster.status().getShards(ward.id().shard()).getLeader().isEmpty());
+
+    cluster.witnesses().subList(0, 2).forEach(Server::start);
+
+    String dead = "the witness at " + cluster.witnesses().getLast().address();
+    eventually(
+        () ->
+            stop.settled().isDone()
+                || cluster.status().getShards(ward.id().shard()).getWaitsFor().equals(dead));
+    boolean wentOn = stop.settled().isDone();
+    cluster.witnesses().getLast().start();
+    saved(stop);
+    assertThat(wentOn).as("a send while two of three witnesses are up").isTrue();
   }
 }

@@ -1,7 +1,6 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 
 import * as api from "../api.js";
-import { newId } from "../ids.js";
 import { html, live, nothing } from "../lit.js";
 import { inputOf, submitting } from "../parts.js";
 import { attempt, redraw, state } from "../state.js";
@@ -10,9 +9,9 @@ import { counted, moment } from "../words.js";
 import { showDialog, work } from "./dialog.js";
 
 /** In place of the box, in a channel for notices. @param {OpenConversation} open */
-export function noticeFooter({ summary }) {
+export function noticeFooter({ summary, composer }) {
   if (summary.notices?.mayPost)
-    return html`<p class="closed"><button class="button primary" @click=${notices}>Post a notice, or count answers</button></p>`;
+    return html`<p class="closed"><button class="button primary" @click=${() => notices(composer)}>Post a notice, or count answers</button></p>`;
   const owed = [...earlierParts(summary), summary].flatMap(({ id, last, notices }) =>
     last && notices && last.index >= notices.acknowledged ? { id, index: last.index } : [],
   );
@@ -26,10 +25,8 @@ export function noticeFooter({ summary }) {
   </p>`;
 }
 
-/** It outlasts the dialog, which a stray Escape closes. */
-let draft = { id: newId(), text: "" };
-
-function notices() {
+/** @param {OpenConversation["composer"]} composer keeps the words as a draft */
+function notices(composer) {
   /** @type {Board[]} */
   let boards = [];
   /** @type {Board | undefined} */
@@ -39,9 +36,11 @@ function notices() {
   const post = () =>
     work(async () => {
       if (!board) return;
-      await api.device.postNotice(board, draft.id, draft.text);
-      board.recent.unshift({ ...draft, at: Date.now() - state.clockError });
-      draft = { id: newId(), text: "" };
+      const { draft } = composer;
+      const { id, text } = draft.writing;
+      await api.device.postNotice(board, id, text);
+      board.recent = [{ id, text, at: Date.now() - state.clockError }, ...board.recent.filter((it) => it.id !== id)];
+      draft.discard();
     });
   /** @param {Board} of @param {Board["recent"][number]} notice */
   const line = (of, { id, text, at }) =>
@@ -75,8 +74,8 @@ function notices() {
             required
             rows="4"
             spellcheck="false"
-            .value=${live(draft.text)}
-            @input=${(/** @type {Event} */ event) => (draft = { id: newId(), text: inputOf(event).value })}
+            .value=${live(composer.draft.writing.text)}
+            @input=${(/** @type {Event} */ event) => composer.draft.change({ text: inputOf(event).value })}
           ></textarea>
         </label>
         <p class="hint">Nobody can reply, and it cannot be withdrawn.</p>

@@ -122,8 +122,12 @@ final class TestWard {
   }
 
   ConversationId found(TestDevice founder, TestDevice... others) {
+    return found("Ward 7", founder, others);
+  }
+
+  ConversationId found(String title, TestDevice founder, TestDevice... others) {
     NewConversation ward =
-        NewConversation.of("Ward 7", Stream.of(others).map(TestDevice::user).toList());
+        NewConversation.of(title, Stream.of(others).map(TestDevice::user).toList());
     SendId send = founder.call(DeviceCore::newSendId);
     founder.step(() -> founder.core.found(ward, send, SendWatcher.NONE));
     settle();

@@ -1,6 +1,10 @@
 package org.chainmail.page;
 
+import java.time.Duration;
 import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.device.host.Callback;
 import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
@@ -15,6 +19,7 @@ import org.chainmail.protocol.ConversationId;
 /** Posting notices, counting their answers, and acknowledging them. */
 record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
   private static final int NOTICES_SHOWN = 5;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
 
   void addTo(Routes routes) {
     routes.add("GET boards", this::list);
@@ -51,10 +56,28 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
         .device()
         .catchUp(
             call.then(
-                _ -> {
-                  boards().post(boardIn(asked), SendId.parse(asked.text("id")), asked.text("text"));
-                  call.done();
-                }));
+                _ ->
+                    awaitReceipts(
+                        boards().post(boardIn(asked), SendId.parse(asked.text("id")), asked.text("text")),
+                        call,
+                        call.whenSaved(call::answer))));
+  }
+
+  private void awaitReceipts(List<SendId> sends, Call call, Callback<Boolean> saved) {
+    List<Outcome> outcomes =
+        sends.stream().map(it -> session.device().outcome(it).orElse(Outcome.PENDING)).toList();
+    for (Outcome outcome : outcomes) {
+      if (outcome instanceof Outcome.Refused(Refusal why)) {
+        throw Problem.unavailable(
+            "It has not reached everyone. %s Posting it again reaches only the rest."
+                .formatted(Outboxes.inPlainWords(why)));
+      }
+    }
+    if (outcomes.stream().allMatch(it -> it instanceof Outcome.Saved)) {
+      saved.accept(true);
+    } else {
+      call.after(LOOK_AGAIN, () -> awaitReceipts(sends, call, saved));
+    }
   }
 
   private void count(Call call) {

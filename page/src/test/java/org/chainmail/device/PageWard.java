@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.Callback;
@@ -47,6 +48,10 @@ public final class PageWard {
     return ward.found(founder.device, other.device);
   }
 
+  public ConversationId found(String title, User founder, User other) {
+    return ward.found(title, founder.device, other.device);
+  }
+
   public void pass(Duration time) {
     long until = ward.nowMillis() + time.toMillis();
     for (settle(); ward.nowMillis() < until; settle()) {
@@ -70,6 +75,7 @@ public final class PageWard {
   public final class User {
     private final TestDevice device;
     private PageService page;
+    private Duration patience = Duration.ZERO;
 
     User(TestDevice device) {
       this.device = device;
@@ -115,7 +121,16 @@ public final class PageWard {
 
     /** What it sends still arrives. */
     public void hearNothing() {
-      device.onTheWay = _ -> Optional.empty();
+      hearNothingWhile(() -> true);
+    }
+
+    public void hearNothingWhile(BooleanSupplier isDeaf) {
+      device.onTheWay = frame -> Optional.of(frame).filter(_ -> !isDeaf.getAsBoolean());
+    }
+
+    /** How much time may pass before a call is answered. */
+    public void waitForAnswers(Duration atMost) {
+      patience = atMost;
     }
 
     /** Every message that the device has shown. */
@@ -139,7 +154,7 @@ public final class PageWard {
     private String call(String method, String target, byte[] body) {
       WholeReply reply = new WholeReply();
       page.handle(new Request(method, target, body), reply);
-      settle();
+      pass(patience);
       assertThat(reply.answer).as("the answer to " + target).isNotNull();
       return reply.answer;
     }

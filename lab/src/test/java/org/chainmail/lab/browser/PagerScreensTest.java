@@ -280,7 +280,10 @@ class PagerScreensTest extends WardTest {
     tab.open(board.titleOf(1)).press("Post a notice, or count answers");
     tab.find("dialog textarea").fill("Fire drill at noon");
     tab.keys("Escape");
+    assertThat(browse(nadia).line(board.titleOf(1))).containsText("Draft: Fire drill");
+    tab.page().reload();
     tab.press("Post a notice, or count answers");
+    assertThat(tab.find("dialog textarea")).hasValue("Fire drill at noon");
     tab.press("Post");
 
     Tab reader = browse(oscar);

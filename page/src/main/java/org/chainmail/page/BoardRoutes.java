@@ -2,11 +2,10 @@ package org.chainmail.page;
 
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.client.Outcome;
-import org.chainmail.client.Refusal;
-import org.chainmail.device.host.Callback;
 import java.util.function.Consumer;
 import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Excerpt;
@@ -14,6 +13,7 @@ import org.chainmail.client.people.Board;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.Boards;
 import org.chainmail.device.ConversationCore;
+import org.chainmail.device.host.Callback;
 import org.chainmail.protocol.ConversationId;
 
 /** Posting notices, counting their answers, and acknowledging them. */
@@ -58,7 +58,9 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
             call.then(
                 _ ->
                     awaitReceipts(
-                        boards().post(boardIn(asked), SendId.parse(asked.text("id")), asked.text("text")),
+                        boards()
+                            .post(
+                                boardIn(asked), SendId.parse(asked.text("id")), asked.text("text")),
                         call,
                         call.whenSaved(call::answer))));
   }

@@ -44,6 +44,7 @@ class BoardRoutesTest {
   }
 
   private String post() {
-    return matron.post("notices", Map.of("channel", channel, "id", WritingTest.id(1), "text", "Lifts are out"));
+    return matron.post(
+        "notices", Map.of("channel", channel, "id", WritingTest.id(1), "text", "Lifts are out"));
   }
 }

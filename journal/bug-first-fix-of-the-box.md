@@ -17,3 +17,5 @@
 **Cost.** An unsent message of 0.5.0, in a conversation that has a patient, must go through *Edit*, since nothing says whom it was for.
 
 **Tests.** `AsShownTest`, `UploadsTest`, `ImpliedPatientTest` and `PagerIT`, for all but the acknowledgement and the drafts of 0.5.0.
+
+A correction that overtakes an upload lacks that file until it lands. The relay saves no message before its file, so the only fix is to hold or refuse the later words. We did not, since a wrong dose would stand for as long as the upload takes.

@@ -32,3 +32,7 @@ A repeat across the upgrade is known by its values, because its heading now says
 ## Costs
 
 Each order now needs a look-up of its audience, and more notes on the device. Neither was timed. A laboratory that changes OBX-14 when it corrects a result leaves both values in doubt, where 0.5.0 replaced one.
+
+That doubt stays, since the same bytes can be the correction of another sample of a series, whose report is yet to arrive.
+
+A folder that has lost its notes cannot tell what it posted. They could be made again only if each message carried its order's identifiers, which was not built (`hl7-forgets-what-it-posted`).

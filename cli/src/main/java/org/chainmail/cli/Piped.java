@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
@@ -99,6 +100,10 @@ final class Piped {
   /** No further than the program says, whatever else it or its user has read. */
   Sight sightThrough(long seen) {
     return printed.sight(lastWithoutNews(seen, shown()));
+  }
+
+  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle) {
+    return printed.aboutThePatientAt(() -> seen == null ? printed.lastRead() : seen, handle);
   }
 
   private long shown() {

@@ -1,5 +1,11 @@
 package org.chainmail.cli;
 
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.Message;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import org.chainmail.client.Conversation;
@@ -63,6 +69,31 @@ final class Printed {
     return DeviceAction.stored(conversation).isEmpty()
         ? new Sight(0, Spans.NONE)
         : reading.sight(this::givenToPrograms, head);
+  }
+
+  /** A program is given only messages, whatever lies between them. */
+  long lastRead() {
+    long given = givenToPrograms(conversation.id()).seen().last();
+    long read = Math.max(0, reading.marks().own().seen().last());
+    return given <= read
+        ? read
+        : Item.messagesIn(conversation.before(given + 1, 1).join()).stream().mapToLong(Message::index).reduce(read, Math::max);
+  }
+
+  /**
+   * A {@link Sight} passes over what is no message. So if its patient came after an index,
+   * this has a send refused.
+   */
+  Conversation aboutThePatientAt(LongSupplier read, Conversation handle) {
+    Optional<Patient> now = DeviceAction.stored(conversation).map(Summary::title).flatMap(Patient::inTitle);
+    if (now.isEmpty()) {
+ return handle;
+ }
+ return conversation.titleAsSeenAt(read.getAsLong()).join()
+        .map(title -> new Condition.About(Patient.inTitle(title)))
+        .filter(then -> !then.patient().equals(now))
+        .map(handle::requiring)
+        .orElse(handle);
   }
 
   private ReadMark givenToPrograms(ConversationId part) {

@@ -125,6 +125,10 @@ final class SendCommand extends DeviceAction {
     Conversation conversation =
         aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());
     SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
+    if (!feed && correct == null && reply == null && about.patient().isEmpty()) {
+      Printed printed = new Printed(device, conversation);
+      conversation = printed.aboutThePatientAt(printed::lastRead, conversation);
+    }
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
     if (!text.equals("-")) {

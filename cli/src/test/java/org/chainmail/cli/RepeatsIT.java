@@ -97,6 +97,25 @@ class RepeatsIT extends SharedWard {
     }
   }
 
+  @Test
+  void anOrderIsRefusedUntilItsAuthorHasReadWhoTheNewPatientIs() {
+    ward.enroll("charge", "locum");
+    String bed = ward.create("charge", "Bed 8", "locum");
+    ward.as("charge", "tag", bed, "--patient=Jane", "--patient-number=1").succeeds();
+    ward.as("charge", "send", bed, "insulin?").succeeds();
+    long question = ward.read("locum", bed).getLast().get("index").asLong();
+    ward.as("charge", "tag", bed, "--patient=Peter", "--patient-number=2").succeeds();
+    ward.as("locum", "status", bed).succeeds();
+
+    ward.as("locum", "send", bed, "10 units").exitsWith(Exit.REFUSED);
+    Typed pipe = ward.as("locum", "pipe");
+    pipe.input(List.of("{'op':'send','conversation':'%s','text':'10 units','seen':%d}".formatted(bed, question).replace('\'', '"')));
+    assertThat(pipe.succeeds().out()).contains("patient_changed");
+
+    ward.as("locum", "read", bed).succeeds();
+    ward.as("locum", "send", bed, "fluids").succeeds();
+  }
+
   /** A JPEG with a comment, which is taken out. */
   private static void writePhoto(String pixels) throws IOException {
     Files.write(

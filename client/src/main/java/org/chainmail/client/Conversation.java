@@ -207,6 +207,11 @@ public final class Conversation
     return change(new Control.Members(List.of(), List.copyOf(seats), users));
   }
 
+  /** The title that this user knows, if they have read through an index and no further. */
+  public CompletableFuture<Optional<String>> titleAsSeenAt(long index) {
+    return thread.call(core -> core.conversation(id()).history().titleAsSeenAt(index));
+  }
+
   /** Those whom a pending change of this device would seat. */
   public CompletableFuture<List<UserId>> comingMembers() {
     return thread.call(core -> core.conversation(id()).comingMembers());

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.device.keys.Titles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,11 @@ public final class ConversationHistory implements MessageSource {
   ConversationHistory(ConversationId id, DeviceParts parts) {
     this.id = id;
     this.parts = parts;
+  }
+
+  /** The title that this user knows, if they have read through an index and no further. */
+  public Optional<String> titleAsSeenAt(long index) {
+    return Titles.asSeenAt(index, active().state);
   }
 
   public Optional<Long> metAtMillis() {

@@ -1,5 +1,11 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.client.Refusal;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.SendId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -52,6 +58,31 @@ class ClockJumpsTest extends DisasterWard {
 
     assertThat(cautionsOn("heparin given")).containsExactly(Caution.Plain.DATE_UNCHECKED);
     assertThat(cautionsOn("heparin stopped")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the date with no authority")
+  void aFastClockMisdatesNothingWhileTheAuthorityIsAway() {
+    doctor.machine().shiftClock(HOUR);
+
+    assertDatedRightly("heparin given", "the date with no authority");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the send after ten minutes")
+  void aSendGainsNoTimeFromAClockThatIsSetBackWhileItsMachineIsOff() {
+    suspend(doctor);
+    doctor.machine().shiftClock(HOUR);
+    SendId order = ask(doctor, it -> it.conversation(ward).send(Payload.ofText("give dose"), SendOptions.DEFAULT, SendWatcher.NONE));
+    switchOff(doctor);
+    doctor.machine().shiftClock(-HOUR);
+    world.runFor(Duration.ofMinutes(10));
+
+    doctor.start();
+    settle();
+
+    Outcome outcome = ask(doctor, it -> it.outcome(order).orElseThrow());
+ assertThat(outcome).as("the send after ten minutes").isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
   }
 
   private List<Caution> cautionsOn(String text) {

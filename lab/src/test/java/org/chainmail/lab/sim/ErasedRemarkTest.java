@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +13,20 @@ import org.junit.jupiter.api.Test;
 class ErasedRemarkTest extends DisasterWard {
   @Test
   void aReaderIsToldThatWhatWasCrossedMayHaveBeenAnAcknowledgement() {
+    Message later = afterAnErasedAcknowledgement();
+
+    assertThat(Caveats.of(later, from(later, nurse), Long::toString))
+        .anyMatch(it -> it.startsWith("crossed"))
+        .anyMatch(it -> it.contains("may have been only an acknowledgement"));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "crossed on a device that came later")
+  void anAcknowledgementCrossesNothingOnceItIsErased() {
+    assertThat(afterAnErasedAcknowledgement().crossed()).as("crossed on a device that came later").isFalse();
+  }
+
+  private Message afterAnErasedAcknowledgement() {
     suspend(nurse);
     post(sister, Content.of("stop dose").asUrgent());
     suspend(sister);
@@ -22,13 +37,8 @@ class ErasedRemarkTest extends DisasterWard {
     assertThat(given.crossed()).isFalse();
     change(sister, new Control.Erase(given.index()));
     world.runFor(Duration.ofMinutes(1));
-
-    wake(nurse);
-
-    Message later = held(nurse, "give dose");
-    assertThat(Caveats.of(later, from(later, nurse), Long::toString))
-        .anyMatch(it -> it.startsWith("crossed"))
-        .anyMatch(it -> it.contains("may have been only an acknowledgement"));
+ wake(nurse);
+ return held(nurse, "give dose");
   }
 
   @Test

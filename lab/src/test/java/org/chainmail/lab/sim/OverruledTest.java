@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -26,6 +27,17 @@ class OverruledTest extends DisasterWard {
     assertThat(from(order, nurse).stopOf(order))
         .as("the mark on a message that was saved in time")
         .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the mark for a reader who was away")
+  void aReaderWhoWasAwaySeesNoMarkOnAMessageThatWasInTime() {
+    suspend(nurse);
+    savedInTimeWhileItsDeviceIsOff(SendOptions.DEFAULT);
+    wake(nurse);
+
+    Message order = held(nurse, ORDER);
+    assertThat(from(order, nurse).stopOf(order)).as("the mark for a reader who was away").isEmpty();
   }
 
   @Test

@@ -233,16 +233,13 @@ class RepeatedRequestsTest extends RestorableWard {
 
   @Test
   void aCopyNeverSaysThatItsSendInTheSuccessorIsAnotherConversations() {
-    fill();
     restoreAndGoOn();
     request(Request.SEND, ID, "give insulin");
     settle();
-    restart(true);
 
-    for (int i = 0; i < 1000; i++) {
-      request(Request.SEND, ID, "give insulin");
-      world.runFor(Duration.ofMillis(1));
-    }
+    // As in a copy that has read the successor, and has yet to link the old part to it.
+    doctor.run(_ -> doctor.rewriteNote("successor/" + ward, new byte[11]));
+    request(Request.SEND, ID, "give insulin");
     settle();
 
     assertThat(failures).isEmpty();

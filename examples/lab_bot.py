@@ -30,7 +30,7 @@ import time
 import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from itertools import dropwhile
 from pathlib import Path
 from stat import S_IWUSR
@@ -73,13 +73,19 @@ class Event(TypedDict, total=False):
     fate_unknown: bool
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Result:
     accession: str
     text: str
     critical: bool
-    # Any other than "critical" and "normal". Earlier releases' journals lack it, so it tells no two results apart.
-    flag: str = field(default="", compare=False)
+    # Any other than "critical" and "normal". None if it was not recorded, as by earlier releases.
+    flag: str | None = None
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Result) and [*self] == [*other] and len({self.flag, other.flag} - {None}) < 2
+
+    def __hash__(self) -> int:
+        return hash((*self,))
 
     def __iter__(self) -> Iterator[object]:
         return iter((self.accession, self.text, self.critical))
@@ -88,7 +94,7 @@ class Result:
         return f"{self.text} ({self.flag})" if self.flag else self.text
 
     def is_urgent(self) -> bool:
-        return self.critical or bool(re.fullmatch("(?i)HH|LL|AA|(crit|panic).*", self.flag))
+        return self.critical or bool(re.fullmatch("(?i)HH|LL|AA|(crit|panic).*", self.flag or ""))
 
 
 class Doubt(Result):

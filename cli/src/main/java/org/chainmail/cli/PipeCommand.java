@@ -338,7 +338,10 @@ final class PipeCommand extends DeviceAction {
         request.feed() || PipeAddresses.isRepeat(device, request) // The first's sight stands.
             ? options.asFeed()
             : sight(device, parts, newest, request).declareIn(options);
-    if (!request.feed() && request.correct() == null && request.reply() == null && request.about().isEmpty()) {
+    if (!request.feed()
+        && request.correct() == null
+        && request.reply() == null
+        && request.about().isEmpty()) {
       Long seen = parts.size() == 1 && newest.equals(parts.getLast()) ? request.seen() : null;
       newest = shown(device, newest).aboutThePatientSeen(seen, newest);
     }

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
@@ -15,6 +14,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a pipe's program has seen of a conversation. A line that was written to it may still lie

@@ -1,18 +1,18 @@
 package org.chainmail.cli;
 
-import java.util.function.LongSupplier;
 import java.util.Optional;
-import org.chainmail.client.content.Condition;
-import org.chainmail.client.Summary;
-import org.chainmail.client.content.Patient;
-import org.chainmail.client.Message;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
+import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
@@ -77,19 +77,24 @@ final class Printed {
     long read = Math.max(0, reading.marks().own().seen().last());
     return given <= read
         ? read
-        : Item.messagesIn(conversation.before(given + 1, 1).join()).stream().mapToLong(Message::index).reduce(read, Math::max);
+        : Item.messagesIn(conversation.before(given + 1, 1).join()).stream()
+            .mapToLong(Message::index)
+            .reduce(read, Math::max);
   }
 
   /**
-   * A {@link Sight} passes over what is no message. So if its patient came after an index,
-   * this has a send refused.
+   * A {@link Sight} passes over what is no message. So if its patient came after an index, this has
+   * a send refused.
    */
   Conversation aboutThePatientAt(LongSupplier read, Conversation handle) {
-    Optional<Patient> now = DeviceAction.stored(conversation).map(Summary::title).flatMap(Patient::inTitle);
+    Optional<Patient> now =
+        DeviceAction.stored(conversation).map(Summary::title).flatMap(Patient::inTitle);
     if (now.isEmpty()) {
- return handle;
- }
- return conversation.titleAsSeenAt(read.getAsLong()).join()
+      return handle;
+    }
+    return conversation
+        .titleAsSeenAt(read.getAsLong())
+        .join()
         .map(title -> new Condition.About(Patient.inTitle(title)))
         .filter(then -> !then.patient().equals(now))
         .map(handle::requiring)

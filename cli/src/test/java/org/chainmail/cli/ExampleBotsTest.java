@@ -331,6 +331,17 @@ class ExampleBotsTest {
   }
 
   @Test
+  void aFlagThatIsRaisedInPlaceIsPosted() throws IOException {
+    Files.writeString(folder.resolve("results"), "A1|Bed 9|K 6.4|H\n");
+    startLabBot();
+    assertThat(saveNext()).endsWith("(H)");
+
+    replaceWithWhatWasWrittenLongAgo("A1|Bed 9|K 6.4|HH\n");
+
+    assertThat(saveNext()).endsWith("(HH)");
+  }
+
+  @Test
   void aResultGoesAgainIfItsConversationHasAnotherPatient() throws IOException {
     Files.writeString(folder.resolve("results"), HIGH);
     startLabBot();

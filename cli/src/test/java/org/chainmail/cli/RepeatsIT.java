@@ -109,7 +109,11 @@ class RepeatsIT extends SharedWard {
 
     ward.as("locum", "send", bed, "10 units").exitsWith(Exit.REFUSED);
     Typed pipe = ward.as("locum", "pipe");
-    pipe.input(List.of("{'op':'send','conversation':'%s','text':'10 units','seen':%d}".formatted(bed, question).replace('\'', '"')));
+    pipe.input(
+        List.of(
+            "{'op':'send','conversation':'%s','text':'10 units','seen':%d}"
+                .formatted(bed, question)
+                .replace('\'', '"')));
     assertThat(pipe.succeeds().out()).contains("patient_changed");
 
     ward.as("locum", "read", bed).succeeds();

@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.device.keys.Titles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +28,7 @@ import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ExportParts;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.protocol.ConversationId;

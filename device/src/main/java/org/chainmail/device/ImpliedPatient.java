@@ -39,14 +39,16 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         .filter(answered -> answered.content().filter(it -> !it.isRemark()).isPresent())
         .flatMap(
             answered -> {
-              Message standing =
-                  new ConversationReading(parts.user(), part)
-                      .latest(answered, List.of())
-                      .standing();
-              boolean isUnread =
-                  standing.conversation().equals(history.summary().id())
-                      && standing.index() > seen.orElse(Long.MAX_VALUE);
-              return (isUnread ? answered : standing)
+              ConversationReading reading = new ConversationReading(parts.user(), part);
+              Message version = reading.latest(answered, List.of()).standing();
+              while (!version.hash().equals(answered.hash()) && isUnread(version, seen)) {
+                version =
+                    reading
+                        .annotationsSince(answered.index(), part.summary())
+                        .predecessorOf(version)
+                        .orElse(answered);
+              }
+              return version
                   .content()
                   .flatMap(Content::patient)
                   .map(
@@ -54,6 +56,12 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
                           new Condition.StillAbout(
                               Place.of(answered), answered.hash(), Optional.of(patient)));
             });
+  }
+
+  private boolean isUnread(Message version, OptionalLong seen) {
+    return !version.author().equals(parts.user())
+        && version.conversation().equals(history.summary().id())
+        && version.index() > seen.orElse(Long.MAX_VALUE);
   }
 
   /** A question that names nobody may have been asked under an earlier title. */

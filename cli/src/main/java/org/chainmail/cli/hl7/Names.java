@@ -75,6 +75,10 @@ record Names(List<Name> all) {
     return equals(other) ? Agreement.SAME : with(other);
   }
 
+  boolean sharesAnyWith(Names other) {
+    return issuersUnmatchedIn(other).size() < all.size();
+  }
+
   boolean sharesAnIssuerWith(Names other) {
     return !Collections.disjoint(issuersUnmatchedIn(NONE), other.issuersUnmatchedIn(NONE));
   }

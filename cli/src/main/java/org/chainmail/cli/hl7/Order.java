@@ -62,13 +62,17 @@ record Order(
 
   /** A standing order has one placer's number for all its samples. */
   private Agreement numbersWith(Order other) {
+    boolean isOtherTime = taken.with(other.taken) == DIFFERENT;
+    // Some laboratories pad a time's seconds, and give them only later.
     boolean isOtherSample =
-        taken.with(other.taken) == DIFFERENT
+        (isOtherTime && !taken.sharesAnyWith(other.taken))
             || Streams.zip(sample.stream(), other.sample.stream(), Names::with)
                 .anyMatch(DIFFERENT::equals);
+    Agreement placers = placer.with(other.placer);
     return switch (filler.with(other.filler)) {
-      case SAME -> isOtherSample ? UNKNOWN : SAME;
-      case UNKNOWN -> isOtherSample ? DIFFERENT : placer.with(other.placer);
+      case SAME -> isOtherSample || isOtherTime ? UNKNOWN : SAME;
+      case UNKNOWN ->
+          isOtherSample ? DIFFERENT : isOtherTime && placers == SAME ? UNKNOWN : placers;
       case DIFFERENT -> DIFFERENT;
     };
   }

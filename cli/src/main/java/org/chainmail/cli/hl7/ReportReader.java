@@ -58,7 +58,7 @@ final class ReportReader {
     boolean hasGroups = ResultReader.haveGroups(results);
     String taken = taken();
     for (ResultReader result : results) {
-      facts.add(result.facts(stage));
+      facts.add(result.facts(stage, specimenOf(result)));
       words.add(result.words(taken, hasGroups, specimenOf(result)));
     }
     if (cancelled || results.isEmpty()) {
@@ -186,7 +186,7 @@ final class ReportReader {
             .flatMap(
                 field ->
                     specimen.repeats(field).stream()
-                        .map(it -> field == 14 ? it.text() : Coded.of(it).withOtherWords()));
+                        .map(it -> field == 14 ? it.text() : Coded.of(it).inFull()));
     return joined(", ", joined(", ", parts), at.equals(taken()) ? "" : after(TAKEN, at));
   }
 

@@ -36,6 +36,7 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
    * What was measured.
    *
    * @param group OBX-4
+   * @param taken when, and from which of several specimens
    * @param oldCode what release 0.5.0 knew it by
    * @param hasSuffix whether its code has a second part, which that release did not see
    */

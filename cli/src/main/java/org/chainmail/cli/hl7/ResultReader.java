@@ -67,12 +67,14 @@ final class ResultReader {
         && group().equals(group);
   }
 
+  static boolean isANumber(String reading) {
+    return A_NUMBER.matcher(reading).find();
+  }
+
   /** Its notes, if its value is no number, and so may only point to them. */
   static String notesInPlaceOfANumber(String words) {
     int notes = words.indexOf(NOTE);
-    return notes < 0 || A_NUMBER.matcher(words.substring(0, notes)).find()
-        ? ""
-        : words.substring(notes);
+    return notes < 0 || isANumber(words.substring(0, notes)) ? "" : words.substring(notes);
   }
 
   /** Groups tie sensitivities to organisms. In prose under one code they only number the lines. */
@@ -100,7 +102,7 @@ final class ResultReader {
   }
 
   /** A result that has no stage of its own has its report's. */
-  Result facts(Stage reports) {
+  Result facts(Stage reports, String specimen) {
     Stage stage =
         status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
 
@@ -112,7 +114,7 @@ final class ResultReader {
             code.isEmpty() ? Names.of("unnamed") : code,
             Names.of(result.first(3).get(2)),
             Names.of(group()),
-            Times.names(result.get(14)),
+            Times.names(result.get(14)).and(Names.of(specimen, "specimen")),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
             oldCode.size() > 1,
             isProse()),
@@ -128,7 +130,7 @@ final class ResultReader {
     if (VOID.containsKey(status)) {
       return Effect.VOIDS;
     }
-    return result.first(5).raw().isBlank() && !status.equals("I")
+    return value().equals(NO_VALUE) && !result.first(5).raw().equals("\"\"") && !status.equals("I")
         ? Effect.GIVES_NO_VALUE
         : Effect.GIVES_A_VALUE;
   }

@@ -253,20 +253,22 @@ final class Standing {
     if (!mayReplace) {
       return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
     }
-    if (!isCertain || mayOnlyComment(later.result, earlier.result)) {
+    if (!isCertain
+        || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
       return repeats(later, earlier) ? Bearing.NONE : Bearing.MAY_BE_MEANT;
     }
     return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
   }
 
   /** An empty line, or prose under the code of a measurement, need not be meant as a new value. */
-  private static boolean mayOnlyComment(Result later, Result earlier) {
+  private static boolean mayOnlyComment(Result later, Result earlier, String reading) {
     return earlier.effect() == Effect.GIVES_A_VALUE
         && earlier.stage() != Stage.AWAITED
         && (later.effect() == Effect.GIVES_NO_VALUE
             || (later.effect() == Effect.GIVES_A_VALUE
                 && later.subject().isProse()
                 && !earlier.subject().isProse()
+                && ResultReader.isANumber(reading)
                 && !earlier.subject().code().isEmpty()));
   }
 
@@ -350,7 +352,7 @@ final class Standing {
       for (Result result : report.facts().results()) {
         effects
             .computeIfAbsent(twinsOf(report, result), _ -> HashMultiset.create())
-            .add(result.effect());
+            .add(sideOf(result));
       }
     }
     List<Entry> entries = new ArrayList<>();
@@ -359,11 +361,18 @@ final class Standing {
         Result result = report.facts().results().get(piece.number() - Piece.FIRST_RESULT);
         Multiset<Effect> twins =
             effects.getOrDefault(twinsOf(report, result), HashMultiset.create());
-        entries.add(new Entry(report, result, piece, twins.size(), twins.count(result.effect())));
+        entries.add(new Entry(report, result, piece, twins.size(), twins.count(sideOf(result))));
       }
     }
     entries.sort(OLDEST_FIRST);
     return entries;
+  }
+
+  /** A blank line is part of its text. */
+  private static Effect sideOf(Result result) {
+    return result.subject().isProse() && result.effect().isAResult()
+        ? Effect.GIVES_A_VALUE
+        : result.effect();
   }
 
   private static Twins twinsOf(Report report, Result result) {

@@ -34,7 +34,7 @@ class WhatAReportReplacesTest extends Laboratory {
           |UE|; |UE|; |K|; in doubt
           |K||; |K^Potassium^L||; |2823-3^Potassium^LN||; in doubt
           |K||; |G0^Glucose^L||; |G120^Glucose^L||; stands
-          ||A1|UE|||202701080830; |P1||UE|||20270108083005; |P1||UE|||20270108083040; stands
+          ||A1|UE|||202701080830; |P1||UE|||20270108083005; |P1||UE|||20270108083040; in doubt
           202701080830; 202701080830; 20270108083040; replaced
           |K||; |K||; |K|2|; in doubt
           |K||; |K^^L||; |2823-3^K^LN^K^^L||; replaced
@@ -197,11 +197,30 @@ class WhatAReportReplacesTest extends Laboratory {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"NM|K||||||||F", "TX|K||Phoned to the ward||||||F"})
+  @ValueSource(strings = {"NM|K||||||||F", "SN|K||^||||||F", "TX|K||Phoned to the ward||||||F"})
   void aLineThatGivesNoValueStrikesNoneOut(String line) throws Exception {
     post(report(1, "F", "K||6.9", "NA||113"), report(2, "C", "NA||131||||||C") + "OBX|2|" + line);
 
     assertThat(standing()).contains("6.9" + DOUBT, "131").doesNotContain("113");
+  }
+
+  @Test
+  void aTextWithABlankLineReplacesTheLastAndSoDoesProseAPendingWord() throws Exception {
+    post(
+        report(1, "P", "T||Normal", "T||", "T||Treat").replace("|NM|", "|TX|")
+            + "OBX|4|ST|C||Pending",
+        report(2, "F", "T||A bleed", "T||", "T||Do not", "C||No growth").replace("|NM|", "|TX|"));
+
+    assertThat(standing()).contains("A bleed").doesNotContain("Treat", "Pending", DOUBT);
+  }
+
+  @Test
+  void oneSpecimensResultDoesNotStrikeOutAnothers() throws Exception {
+    post(
+        report(1, "P") + "SPM|1|S1\rOBX|1|ST|C||MRSA\rSPM|2|S2",
+        report(2, "P") + "SPM|1|S1\rSPM|2|S2" + "|".repeat(22) + "3+^Dry\rOBX|1|ST|C||No growth");
+
+    assertThat(standing()).contains("MRSA (specimen S1)", "No growth (specimen S2, 3+ Dry)");
   }
 
   @Test

@@ -1,11 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
-import org.chainmail.client.Refusal;
-import org.chainmail.device.host.SendWatcher;
-import org.chainmail.client.Payload;
-import org.chainmail.client.SendOptions;
-import org.chainmail.client.SendId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,9 +7,15 @@ import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A running device's clock is set an hour fast, while the authority is up. */
@@ -73,7 +73,12 @@ class ClockJumpsTest extends DisasterWard {
   void aSendGainsNoTimeFromAClockThatIsSetBackWhileItsMachineIsOff() {
     suspend(doctor);
     doctor.machine().shiftClock(HOUR);
-    SendId order = ask(doctor, it -> it.conversation(ward).send(Payload.ofText("give dose"), SendOptions.DEFAULT, SendWatcher.NONE));
+    SendId order =
+        ask(
+            doctor,
+            it ->
+                it.conversation(ward)
+                    .send(Payload.ofText("give dose"), SendOptions.DEFAULT, SendWatcher.NONE));
     switchOff(doctor);
     doctor.machine().shiftClock(-HOUR);
     world.runFor(Duration.ofMinutes(10));
@@ -82,7 +87,9 @@ class ClockJumpsTest extends DisasterWard {
     settle();
 
     Outcome outcome = ask(doctor, it -> it.outcome(order).orElseThrow());
- assertThat(outcome).as("the send after ten minutes").isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+    assertThat(outcome)
+        .as("the send after ten minutes")
+        .isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
   }
 
   private List<Caution> cautionsOn(String text) {

@@ -1,12 +1,12 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,9 @@ class ErasedRemarkTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "crossed on a device that came later")
   void anAcknowledgementCrossesNothingOnceItIsErased() {
-    assertThat(afterAnErasedAcknowledgement().crossed()).as("crossed on a device that came later").isFalse();
+    assertThat(afterAnErasedAcknowledgement().crossed())
+        .as("crossed on a device that came later")
+        .isFalse();
   }
 
   private Message afterAnErasedAcknowledgement() {
@@ -37,8 +39,8 @@ class ErasedRemarkTest extends DisasterWard {
     assertThat(given.crossed()).isFalse();
     change(sister, new Control.Erase(given.index()));
     world.runFor(Duration.ofMinutes(1));
- wake(nurse);
- return held(nurse, "give dose");
+    wake(nurse);
+    return held(nurse, "give dose");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.known.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,6 +12,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Messages that are saved although their devices had stopped trying. */

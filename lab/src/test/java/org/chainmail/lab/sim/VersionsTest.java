@@ -91,6 +91,23 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
+  void itGoesByTheLastVersionThatWasRead() {
+    Patient bo = new Patient("Bo Lind", "456");
+    post(nurse, Content.of("insulin?").about(ADA));
+    Message question = held(doctor, "insulin?");
+    post(nurse, Content.of("for Bo").about(bo).correcting(question));
+    post(nurse, Content.of("for Bo, now").correcting(question));
+
+    post(
+        doctor,
+        ward,
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, question)),
+        PATIENT.withSeen(question.index() + 1));
+
+    assertThat(held(nurse, "10 units").content().flatMap(Content::patient)).contains(bo);
+  }
+
+  @Test
   void theLongestTextGoesThoughItLeavesNoRoomToNameThePatient() {
     sister.run(it -> it.conversation(ward).tag(Optional.of(ADA), it.newSendId(), SendWatcher.NONE));
     settle();

@@ -27,3 +27,8 @@ The rest is open. She and the relay can still have someone removed, or serve a n
 
 **A joiner whose checkpoint lies past the order** got no alarm, since only orders that were verified going forward were noted. But it must read back past the order before it reaches anything that the order erased.
 `UndatedOrders` now looks for the order there, once. `FormerRulerTest.norForADeviceThatJoinsPastHerOrder` fails without that.
+
+**A younger witness, on paper.** The week stands for "this store is older than the backup", so we looked for a way to ask that itself. A notice does not date its backup, and only the nodes know that date. Here they are the liars:
+they can call the backup older than the store, and the witness is silent again. Without a date, two histories look alike to all honest parties. In one, her removal was done, the witness then lost its disk, and her phone was off until after the restore.
+In the other she signs it afterwards. Asking a present admin would give up the promise that a removal which was done stands, and does not help when she names that admin. Nothing was built.
+`FormerRulerTest` has the removal and the erasure with a young witness, both expected to fail.

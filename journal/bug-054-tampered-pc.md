@@ -10,3 +10,7 @@ The witness could date the end of a sign-in as it dates a revocation, but it is 
 directory and on the chain, for every sign-in of every shift. It was not built.
 
 Revoking the spare key ends both.
+
+**Three cheaper ways to date an entry, weighed on paper.** Its own date is the PC's word, so it would claim one within the sign-in. A colleague's earlier message with a later date would disown an honest order whenever that colleague's clock is fast.
+Pledges reach the witness only while a sign-in lasts, but no receipt waits for one and they are not synced, so one cut link or power cut would disown honest orders.
+Dating each end as a revocation is dated remains possible. What is rare for a lost phone would then follow every shift: readers wait for the witness, and while it is out of reach they are told not to act on what they had missed.

@@ -70,6 +70,13 @@ class FormerRulerTest extends RestoreStory {
   }
 
   @Test
+  @KnownIssue(failsAt = "what a new device shows with no alarm")
+  void norWithAWitnessThatWasNewAtTheRestore() throws IOException {
+    putEveOutOfTheSuccessor(1);
+    assertThatANewDeviceIsNotMisledBy(eve.post(relay.trunk(ward), new Control.Erase(2)));
+  }
+
+  @Test
   void norForADeviceThatJoinsPastHerOrder() throws IOException {
     putEveOutOfTheSuccessor(30);
     Branch ordered = eve.post(relay.trunk(ward), new Control.Erase(2));

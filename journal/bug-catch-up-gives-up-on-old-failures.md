@@ -11,4 +11,7 @@ So nothing had failed and nothing was accepted, and the old count ended the wait
 
 **Test.** `CatchUpTest` catches up after each kind of lie, with and without an erasure. Three of its 18 cases failed without the fix. 8006170 was not traced again.
 
+**The same mistake elsewhere.** The whole device's `catchUp` asks nothing, so it ended at once over a conversation that had been given up. Whoever begins to wait now has each of those tried once more, within about 100 ms.
+Three of nine further cases failed without that. A first form of them, which called `refresh`, passed either way, and why was not found.
+
 **Cost.** Under a lasting lie, a catch-up can take one more request to end.

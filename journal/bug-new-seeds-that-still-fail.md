@@ -24,3 +24,15 @@ On the released code, 1,998 of seeds 9000000 to 9001999 pass. Neither of the oth
 **Cost.** None.
 
 9000398 has since been [traced and fixed](bug-send-waits-for-a-claim.md). [So has 9001505](bug-catch-up-gives-up-on-old-failures.md), which was the product's fault, and not the alarms' doing.
+
+## After 0.5.0
+
+Of 2,000 fresh seeds from 12000000, one of 1,600 failed on `d730e56f`, and one of 400 on `653732cc`. Neither has a test, and the checker was left as it is.
+
+**12001461: a correction was "refused for no reason".** The reason was `CORRECTED_SINCE`, 3 ms after a message from its author's other device was saved. The checker has no rule for that refusal, and the record does not say what a message corrects.
+So the refusal is likely right, but that is not shown.
+
+**12001872: a device "never falls idle".** In two conversations with a role, some of the 36 devices looked up its rota in each of the checker's eight periods of 40 s. Each asked only a few times, and they thinned out.
+The likely cause is that describing such a conversation, as after any change of its status, asks for the rota (`Summaries`). Nothing waited.
+
+11000895 and 11000914 had failed on `fd84a91e`. They pass on `d730e56f`, and were not traced. That proves little, since any change of timing redraws a seed.

@@ -13,6 +13,7 @@ public final class Gap {
   public static final int PAGE_ENTRIES = 2048;
 
   private static final int WIDE_ENTRIES = 100;
+  private static final long FIRST_PAUSE_MILLIS = 100;
 
   /** A lagging replica may deny what another mentioned, so a hint outlives a few empty answers. */
   private static final int FAILURES_PER_HINT = 3;
@@ -58,7 +59,7 @@ public final class Gap {
     this.state = state;
     this.catchUp = catchUp;
     this.listings = listings;
-    failures = new Backoff(catchUp, 100, 5000);
+    failures = new Backoff(catchUp, FIRST_PAUSE_MILLIS, 5000);
   }
 
   /** Whether a chain is better joined at a checkpoint than read from the start. */
@@ -240,6 +241,15 @@ public final class Gap {
   /** If not, it is tried again when the wait after the last failure is over. */
   public boolean mayTry() {
     return failures.isReady();
+  }
+
+  /** For somebody who begins to wait now, and must not be turned away by earlier failures. */
+  public void tryAfresh() {
+    if (stuck) {
+      stuck = false;
+      failures.shorten(FIRST_PAUSE_MILLIS);
+      catchUp.soon();
+    }
   }
 
   public void forgetFailures() {

@@ -74,6 +74,7 @@ public final class Readiness {
   }
 
   public void whenCaughtUp(Runnable then) {
+    conversations.stream().forEach(each -> each.gap.tryAfresh());
     awaitingCatchUp.add(then);
   }
 

@@ -35,6 +35,21 @@ class CatchUpTest extends DisasterWard {
     assertThatTheNurseCatchesUp();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void andSoDoesTheWholeDevice(Lie lie) {
+    lieToTheNurse(lie);
+    send(doctor, "give 5 mg");
+    send(doctor, "stop the dose");
+    Summary whole = summaryOn(doctor, ward);
+    nurse.setLie(ServerRole.RELAY, List::of);
+
+    Summary caughtUp =
+        await(nurse, (it, then) -> it.catchUp(then.after(_ -> it.conversation(ward).summary(then))));
+
+    assertThat(caughtUp.head()).isEqualTo(whole.head());
+  }
+
   private void lieToTheNurse(Lie lie) {
     SplittableRandom random = new SplittableRandom(1);
     List<byte[]> sent = new ArrayList<>();

@@ -45,7 +45,8 @@ class CatchUpTest extends DisasterWard {
     nurse.setLie(ServerRole.RELAY, List::of);
 
     Summary caughtUp =
-        await(nurse, (it, then) -> it.catchUp(then.after(_ -> it.conversation(ward).summary(then))));
+        await(
+            nurse, (it, then) -> it.catchUp(then.after(_ -> it.conversation(ward).summary(then))));
 
     assertThat(caughtUp.head()).isEqualTo(whole.head());
   }

@@ -12,9 +12,11 @@
 
 **A second bug** came out when the new test hung. Two replicas knew that they were behind, and would not lead. They left the closing to the third, which had restarted, and which waited for a leader to catch up from. They now give it 5 s.
 
+**A regression,** found by an independent check by a model: the leader and two witnesses died, and the followers noted its last report, which lacked five saved messages. Rolled back without it, they cut those off. Every voter must now have answered (`nothingIsCutWhileTheLastLeaderIsSilent`).
+
 **Cost.** One sync on each replica at the start of an outage of the witnesses, and one at its end.
 
-**Left.** The tail stays if a replica crashes before it has missed the witnesses, which takes up to 2 s, or loses its disk, and a majority restart. The disks are then just those of a shard whose tail was saved.
+**Left.** The tail stays if a replica crashes before it has missed the witnesses, which takes up to 2 s, or stays down, or loses its disk, and a majority restart. The disks are then just those of a shard whose tail was saved.
 
 | Not built | Why |
 |---|---|

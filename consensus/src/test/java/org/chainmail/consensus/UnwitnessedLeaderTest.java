@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.AfterEach;
@@ -255,6 +256,33 @@ class UnwitnessedLeaderTest {
 
     assertThat(cluster.leader(0).commands(0)).contains("give dose", "stop dose");
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+  }
+
+  @Test
+  void nothingIsCutWhileTheLastLeaderIsSilent() throws IOException {
+    TestNode leader = cluster.leader(0);
+    List<TestNode> others = cluster.without(leader);
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+    leader.crash();
+    for (int at = 0; at < 2; at++) {
+      Path holder = others.get(at).data.resolve("shard-0");
+      String maker = others.get(1 - at).name();
+      await().until(() -> ReplicaStore.readState(holder).containsPledges(maker));
+    }
+    others.forEach(TestNode::crash);
+    for (TestNode node :
+        others) { // As if they had missed its last reports, and then the witnesses.
+      Path replica = node.data.resolve("shard-0");
+      Disk.write(
+          replica.resolve("state"),
+          ReplicaStore.readState(replica).toBuilder().setReceiptsEndedAt(1).build());
+    }
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm(), furthest().getIndex() + 1000));
+
+    others.forEach(TestNode::start);
+
+    assertThat(cluster.leader(0).commands(0)).contains("stop dose");
   }
 
   /** A replica that has heard of none has nothing to note, and only an outage shows which have. */

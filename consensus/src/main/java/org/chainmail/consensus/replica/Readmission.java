@@ -367,8 +367,9 @@ final class Readmission {
         lost = true;
         Map<String, ProbeReply> all = new HashMap<>(counted);
         all.put(context.self(), own);
-        // One that cannot say how far receipts went may have given more.
-        if (all.values().stream().allMatch(reply -> reply.getReceiptedThrough() > 0)) {
+        // One that is silent, or cannot say how far receipts went, may have given more.
+        if (placement.getVotersList().stream()
+            .allMatch(voter -> all.getOrDefault(voter, EMPTY_DISK).getReceiptedThrough() > 0)) {
           dropWhatHadNoReceipt(all);
         }
       }

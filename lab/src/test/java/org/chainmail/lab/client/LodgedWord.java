@@ -3,6 +3,7 @@ package org.chainmail.lab.client;
 import static org.chainmail.lab.client.Hospital.eventually;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
@@ -19,6 +20,7 @@ import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.relay.lodging.WitnessedPositions;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
@@ -50,13 +52,12 @@ final class LodgedWord {
     try (DirectoryMirror mirror = DirectoryMirror.start(node, folder, authority, _ -> {});
         WitnessedPositions words = new WitnessedPositions(node, mirror)) {
       eventually(() -> words.lodge(founding, Map.of(shard, FAR), ANY).join());
+      // Any one witness may have answered, and tests rely on the first.
+      byte[] far = new Encoder().u16(shard).u64(FAR.getTerm()).u64(FAR.getIndex()).toBytes();
       eventually(
-          () -> {
-            try (WitnessedPositions reader = new WitnessedPositions(node, mirror)) {
-              eventually(() -> reader.lodged(founding, shard, ANY).isPresent());
-              return reader.lodged(founding, shard, ANY).orElseThrow().containsValue(FAR);
-            }
-          });
+          () ->
+              lodgedWithTheWitness().getLodgementsList().stream()
+                  .anyMatch(word -> Bytes.indexOf(word.toByteArray(), far) >= 0));
     }
   }
 

@@ -59,7 +59,16 @@ final class Departures {
               + "|wards?|unit|team|site|location|division|costcent(re|er)|(line)?manager"
               + "|(work|mobile)?(tele)?phone(number)?|mobile|bleep|pager|extension|e?mail(address)?"
               + "|(first|middle|last|given|fore|sur|family|preferred|full|display|vor|nach)?names?"
-              + "|initials|(start|hire)date");
+              + "|initials|(start|hire)date"
+              // Not a directory's path or description: leavers are often moved or noted there.
+              + "|userprincipalname|upn|samaccountname|cn|mailnickname|proxyaddresses"
+              + "|object(guid|sid|id)|guid|sid|(when)?created|createddatetime"
+              + "|office(phone|location)?|physicaldeliveryofficename|(business|home|ip)phones?|fax"
+              + "|streetaddress|city|post(al)?code|country"
+              + "|(position|post|business)(title|name)|job(code|family|profile)|occupation(code)?"
+              + "|[fw]te|contract(ed)?hours|pay(band|grade|scale)|areaofwork"
+              + "|(assignment|position|registration|gmc|nmc)(number|no|id)"
+              + "|((line)?manager|supervisor)(name|email|id)?|dateofbirth|birthdate|gender");
 
   private static final Pattern YES = Pattern.compile("true|yes|y|x|1|wahr|ja|vrai|oui");
   private static final Pattern NO = Pattern.compile("false|no|n|0|falsch|nein|faux|non");

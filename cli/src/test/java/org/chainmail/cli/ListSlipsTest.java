@@ -76,6 +76,24 @@ class ListSlipsTest extends OperatorTest {
     operate(Exit.DONE, "sync", list, "--ignore-column=Zatrudniony", "--ignore-column=Koniec umowy");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'UserPrincipalName,ObjectGUID,SID,Office,OfficePhone,whenCreated', DistinguishedName",
+    "'Position Title,FTE,Pay Band,Assignment Number,Supervisor Name,Date of Birth', Description"
+  })
+  void ofAUsualExportOnlyAColumnThatCanMarkALeaverStopsTheList(String usual, String doubtful)
+      throws IOException {
+    String more = usual + "," + doubtful;
+    String list =
+        staffList(
+            HEADINGS + "," + more,
+            "ada,Ada,1," + more.replaceAll("[^,]+", "1"),
+            "ben,Ben,2," + more.replaceAll("[^,]+", "2"));
+
+    assertThat(operate(Exit.ERROR, "sync", list)).contains(doubtful);
+    assertThat(operate(Exit.DONE, "sync", list, "--ignore-column", doubtful)).hasLineCount(2);
+  }
+
   @Test
   void aListWithoutNumbersInvitesNobodyToALoginThatHasBeenUsed() throws IOException {
     Certificate phone = enrol(operate(Exit.DONE, "invite", "jsmith"));

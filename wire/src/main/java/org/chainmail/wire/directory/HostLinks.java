@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,16 @@ public final class HostLinks implements AuthorityHosts, AutoCloseable {
   public HostLinks(Identity identity, List<HostAndPort> addresses) {
     client = new WebSocketClient(group, identity.anchor(), ServerRole.AUTHORITY);
     signer = identity.signer();
-    hosts = addresses.stream().map(Host::new).toList();
+    // A host's number must mean the same on every node, whatever order its settings give.
+    hosts =
+        addresses.stream()
+            .sorted(Comparator.comparing(HostAndPort::toString))
+            .map(Host::new)
+            .toList();
+  }
+
+  List<HostAndPort> addresses() {
+    return hosts.stream().map(it -> it.address).toList();
   }
 
   @Override

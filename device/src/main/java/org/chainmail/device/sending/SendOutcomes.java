@@ -385,7 +385,8 @@ final class SendOutcomes {
         && !post.bodies().contains(stored.entry().header().bodyHash())
         && !isInherited(send)
         && !Content.isRemark(post.payload())
-        && state.open(stored.entry()).isEmpty();
+        && (stored.entry().isErased()
+            || !state.view().keyring().has(stored.entry().header().epoch()));
   }
 
   /** Its fate is unknown meanwhile, and stays so if no key comes or the entry is erased. */

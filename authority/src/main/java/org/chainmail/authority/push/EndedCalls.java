@@ -29,7 +29,7 @@ final class EndedCalls {
 
   EndedCalls(Notes notes) throws IOException {
     this.notes = notes;
-    SoundNotes<Ended> sound = new SoundNotes<>("ended", notes, Ended::read);
+    SoundNotes<Ended> sound = new SoundNotes<>("ended-calls", notes, Ended::read);
     sound.all().stream()
         .sorted(Comparator.comparingLong(Ended::atMillis))
         .forEach(oldestFirst::add);

@@ -157,7 +157,7 @@ public final class Summoner {
                 means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()),
             this::callsOnlyItsRole);
     summonses = notebook.notes("summonses");
-    ended = new EndedCalls(notebook.notes("ended"));
+    ended = new EndedCalls(notebook.notes("ended-calls"));
     facts = notebook.notes("summoned");
     for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
       byMessage.put(open.message, open);

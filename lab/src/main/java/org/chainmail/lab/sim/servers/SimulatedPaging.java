@@ -106,7 +106,7 @@ public final class SimulatedPaging implements Summoner.Means {
 
   /** As a restore from the key and a node's directory does. */
   public void loseOpenCalls() {
-    notes.keySet().removeAll(Set.of("summonses", "summoned", "calls", "ended"));
+    notes.keySet().removeAll(Set.of("summonses", "summoned", "calls", "ended-calls"));
     restart();
   }
 

@@ -9,7 +9,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.Conversation;
 import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
@@ -128,8 +131,13 @@ class PagerScreensTest extends WardTest {
     long index = Long.parseLong(tab.saved("Rate 138").getAttribute("data-index"));
     Tab reader = browse(oscar).open("Triage");
     assertThat(reader.find(".photo img")).isVisible();
-    oscar.say(
-        ward, Content.of("Whose is this?").citing(oscar.cite(ward, Citation.Kind.REPLY, index)));
+    // Otherwise the reply would name the patient itself.
+    Conversation namingNobody =
+        oscar.device().conversation(ward).requiring(new Condition.About(Optional.empty()));
+    Content.of("Whose is this?")
+        .citing(oscar.cite(ward, Citation.Kind.REPLY, index))
+        .sendTo(namingNobody, SendOptions.DEFAULT);
+    assertThat(reader.saved("Whose is this?")).isVisible();
     reader.search("4711");
     assertThat(reader.find(".hit")).containsText("Rate 138");
     tab.screenshot("tagged-message");

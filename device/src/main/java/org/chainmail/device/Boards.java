@@ -142,7 +142,10 @@ public final class Boards {
     }
   }
 
-  /** Gives a send for each channel. A repeat under the same id posts only where it was refused. */
+  /**
+   * Gives a send for each channel in which no other device of this user has posted it. A repeat
+   * under the same id posts only where it was refused.
+   */
   public List<SendId> post(Board board, SendId id, String text) {
     if (text.isBlank()) {
       throw new MalformedException("a notice needs some words");
@@ -155,7 +158,9 @@ public final class Boards {
       if (objection.isPresent()) {
         throw new MalformedException(objection.get());
       }
-      sends.put(send, device.conversation(channel.id()));
+      if (device.outcome(send).isPresent() || !isPostedIn(channel, id, notice)) {
+        sends.put(send, device.conversation(channel.id()));
+      }
     }
     sends.forEach(
         (send, channel) -> {
@@ -164,6 +169,14 @@ public final class Boards {
           channel.send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
         });
     return List.copyOf(sends.keySet());
+  }
+
+  /** As by an earlier sign-in at a shared PC, whose draft this one has. */
+  private boolean isPostedIn(Summary channel, SendId id, Payload notice) {
+    Message posted = noticesIn(channel).get(id);
+    return posted != null
+        && posted.author().equals(self)
+        && posted.payload().equals(Optional.of(notice));
   }
 
   /** The boards to which this device has already been asked to post under an id. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class BoardRoutesTest {
   private final PageWard hospital = new PageWard();
   private final StayStore store = new StayStore();
-  private final User matron = hospital.enrol("matron", store);
+  private User matron = hospital.enrol("matron", store);
   private final User nurse = hospital.enrol("nurse");
   private String channel;
 
@@ -38,6 +38,17 @@ class BoardRoutesTest {
 
     matron.hearNothingWhile(() -> false);
     hospital.pass(Duration.ofSeconds(30));
+
+    assertThat(post()).isEqualTo("true");
+    assertThat(nurse.texts()).containsExactly("Lifts are out");
+  }
+
+  @Test
+  void anotherSignInThatPostsTheKeptDraftDoublesNothing() {
+    post();
+    matron = hospital.enrol("matron");
+    hospital.pass(Duration.ofSeconds(20));
+    matron.waitForAnswers(Duration.ofSeconds(20));
 
     assertThat(post()).isEqualTo("true");
     assertThat(nurse.texts()).containsExactly("Lifts are out");

@@ -9,6 +9,13 @@
 
 The median rose by 0.2 to 0.6 ms in each pair. The p99 is within the old range.
 
+| Commit | Delivery p50, ms | p99, ms |
+|---|---|---|
+| 4290f3d3 again | 28.69, 28.53, 28.72 | 51.07, 51.01, 49.73 |
+| a46a1f8f: also pushes that outlast a server, readers who restate calls, and ids that a copy can tell | 28.99, 29.01, 29.22 | 51.20, 51.07, 51.62 |
+
+It was slower in each pair: by 0.3 to 0.5 ms at the median, and 0.1 to 1.9 ms at p99.
+
 `incident.json` at a tenth ran in the same way, also with no violation and nothing unfinished.
 
 | Commit | Delivery p50, ms | p99, ms |

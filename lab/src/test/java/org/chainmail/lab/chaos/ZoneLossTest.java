@@ -44,7 +44,7 @@ class ZoneLossTest {
     }
   }
 
-  /** A founder picks the shard at random. */
+  /** A founder picks at random from the shards that its node advised when it connected. */
   private static Collection<String> foundOneInEachShard(Ward ward) throws IOException {
     for (String device : DEVICES) {
       ward.fleet().enrol(device, ward.user(device));
@@ -57,6 +57,11 @@ class ZoneLossTest {
           ward.found(Scene.DOCTOR, "ward" + tries, DEVICES.stream().map(ward::user).toList());
       ward.await("a ward to be founded", id::isDone);
       byShard.putIfAbsent(ConversationId.parse(id.join()).shard(), id.join());
+      // Nodes that start slowly seem far apart at first, and then advise only their zone's shards.
+      if (tries % 20 == 19) {
+        ward.fleet().close(Scene.DOCTOR);
+        ward.fleet().open(Scene.DOCTOR);
+      }
     }
     return byShard.values();
   }

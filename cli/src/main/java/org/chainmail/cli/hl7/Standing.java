@@ -268,8 +268,16 @@ final class Standing {
             || (later.effect() == Effect.GIVES_A_VALUE
                 && later.subject().isProse()
                 && !earlier.subject().isProse()
-                && ResultReader.isANumber(reading)
+                && !isAPlaceholder(earlier, reading, later)
                 && !earlier.subject().code().isEmpty()));
+  }
+
+  /** A word such as "Pending", which a later stage's prose is meant to replace. */
+  private static boolean isAPlaceholder(Result earlier, String reading, Result later) {
+    return earlier.stage() == Stage.PRELIMINARY
+        && later.stage() != Stage.PRELIMINARY
+        && !earlier.critical()
+        && !ResultReader.isANumber(reading);
   }
 
   /** Their groups may only number them, so a shorter text may be meant to replace them all. */

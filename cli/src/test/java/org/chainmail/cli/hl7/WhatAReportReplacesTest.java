@@ -204,11 +204,22 @@ class WhatAReportReplacesTest extends Laboratory {
     assertThat(standing()).contains("6.9" + DOUBT, "131").doesNotContain("113");
   }
 
+  @ParameterizedTest
+  @CsvSource({"F, '', C", "P, AA, F", "P, '', P"})
+  void aCommentStrikesOutNoWordThatIsFinalOrCriticalOrOfItsOwnStage(
+      String first, String flag, String second) throws Exception {
+    post(
+        report(1, first) + "OBX|1|ST|MEN||DETECTED|||" + flag + "|||" + first,
+        report(2, second) + "OBX|1|TX|MEN||Phoned to the ward");
+
+    assertThat(standing()).contains("DETECTED", DOUBT);
+  }
+
   @Test
   void aTextWithABlankLineReplacesTheLastAndSoDoesProseAPendingWord() throws Exception {
     post(
         report(1, "P", "T||Normal", "T||", "T||Treat").replace("|NM|", "|TX|")
-            + "OBX|4|ST|C||Pending",
+            + "OBX|4|ST|C||Pending||||||P",
         report(2, "F", "T||A bleed", "T||", "T||Do not", "C||No growth").replace("|NM|", "|TX|"));
 
     assertThat(standing()).contains("A bleed").doesNotContain("Treat", "Pending", DOUBT);

@@ -191,6 +191,12 @@ class BucketFilesTest {
   }
 
   @Test
+  @KnownIssue(failsAt = "the correction's file")
+  void itKeepsItAtLevelTwoAsWell() {
+    eraseTheFirstVersionAfterARestore(new Ward(Level.TWO));
+  }
+
+  @Test
   void itKeepsItThoughTheDeviceThatHandedItBackHadNoKey() {
     Ward it = Ward.withBucket();
     Attachment scan = it.sendScan();

@@ -4,7 +4,7 @@
 
 **Cause.** So that prose could replace "Pending", that fix spared only numbers.
 
-**Fix.** Prose strikes out a word only if that was preliminary and not critical, and the prose is of a later stage. Otherwise both stay, in doubt. A list of words that mean "pending" was rejected, as it has no end.
+**Fix.** Prose strikes out a word only if that was preliminary and not critical, and the prose is final. Otherwise both stay, in doubt. A list of words that mean "pending" was rejected, as it has no end.
 
 **Test.** `WhatAReportReplacesTest.aCommentStrikesOutNoWordThatIsFinalOrCriticalOrOfItsOwnStage`, which failed first.
 

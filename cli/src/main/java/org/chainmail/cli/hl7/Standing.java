@@ -272,10 +272,10 @@ final class Standing {
                 && !earlier.subject().code().isEmpty()));
   }
 
-  /** A word such as "Pending", which a later stage's prose is meant to replace. */
+  /** A word such as "Pending", which final prose is meant to replace. */
   private static boolean isAPlaceholder(Result earlier, String reading, Result later) {
     return earlier.stage() == Stage.PRELIMINARY
-        && later.stage() != Stage.PRELIMINARY
+        && later.stage().compareTo(Stage.FINAL) >= 0
         && !earlier.critical()
         && !ResultReader.isANumber(reading);
   }

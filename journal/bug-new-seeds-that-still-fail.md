@@ -36,3 +36,8 @@ So the refusal is likely right, but that is not shown.
 The likely cause is that describing such a conversation, as after any change of its status, asks for the rota (`Summaries`). Nothing waited.
 
 11000895 and 11000914 had failed on `fd84a91e`. They pass on `d730e56f`, and were not traced. That proves little, since any change of timing redraws a seed.
+
+## Idle devices that still look up a role
+
+Seed 5500173 never falls idle. A reader's first statement of someone else's call goes through `Summaries.of`, which has `KnownDecrees` refresh the role, and readers' turns spread those lookups over minutes. It is no loop: 18 devices asked one to three times each.
+With that refresh left out in `OpenCalls.due`, for others' calls to a role whose rota is known, the seed passed. That change has yet to be made.

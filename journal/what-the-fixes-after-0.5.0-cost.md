@@ -25,6 +25,15 @@ It was slower in each pair: by 0.3 to 0.5 ms at the median, and 0.1 to 1.9 ms at
 
 The first run's host was busy. In the other two pairs the median rose by 3 and 5 ms, and the p99 by 26 and 76. The likely reason is that a removal is now lodged with the witnesses before its receipt, which was not timed by itself.
 
+Later, each run was `incident.json` and then `hot-churn.json`, both at a tenth. None had a violation, or left anything unfinished.
+
+| Commit | Incident p50, ms | p99 | Churn p50 | p99 |
+|---|---|---|---|---|
+| 4290f3d3 | 79.55, 78.78, 72.58 | 527.36, 567.81, 367.10 | 113.09, 110.78, 108.48 | 356.35, 344.58, 349.18 |
+| f04a1c79 | 79.36, 77.06, 85.12 | 437.25, 370.69, 552.45 | 114.88, 115.33, 113.66 | 383.23, 348.42, 366.08 |
+
+The incident's figures overlap. Churn was slower in each pair: by 2 to 5 ms at the median, and 4 to 27 ms at p99.
+
 An earlier run of the incident, at 0.03 beside a whole suite of tests, had its generator 10 s late. It lost nothing, but left 46 changes of members and 184 sends unfinished, and was not followed to its end.
 
 Browsers, buckets, calls and HL7 were not timed.

@@ -122,6 +122,11 @@ final class Reconciler {
   /** Without a notice since, the witness holds the head that this device had before. */
   void advanced(ConversationId conversation, long previousIndex) {
     seenLagging.remove(conversation);
+    Notice last = unanswered.get(conversation);
+    if (previousIndex < 0 && last != null && isTroubled(last)) {
+      // It could not be judged without a chain, and the witness will not repeat it.
+      open.putIfAbsent(conversation, last);
+    }
     if (!open.containsKey(conversation)) {
       boolean held = !backlog.remove(conversation) && previousIndex >= 0;
       open.put(conversation, held ? assumed(previousIndex) : Notice.getDefaultInstance());

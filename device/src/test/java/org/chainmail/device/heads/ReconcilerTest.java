@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ class ReconcilerTest {
   private final Signer node = issuer.newServer(Role.RELAY, "n1");
   private final Map<ConversationId, Chain> held = new HashMap<>();
   private final Set<ConversationId> askedAbout = new HashSet<>();
+  private final List<ByteString> examined = new ArrayList<>();
   private Reconciler reconciler =
       new Reconciler(new Held(), new UserId("alice"), new Asking(), SplittableRandom::new);
 
@@ -107,6 +109,28 @@ class ReconcilerTest {
 
     reconciler.onBulletin(ROUND);
     assertThat(reported()).containsExactly(WARD);
+  }
+
+  @Test
+  void evidenceForSomeoneWhomOneBranchRemovedIsExaminedWhenTheOtherArrives() {
+    ByteString evidence = ByteString.copyFromUtf8("two receipts");
+    reconciler.onNotice(
+        WARD,
+        Notice.newBuilder()
+            .setConversation(Protos.bytes(WARD))
+            .setIndex(9)
+            .setRemoved(true)
+            .setEvidence(evidence)
+            .build());
+    reconciler.onBulletin(LISTED);
+    assertThat(reported()).isEmpty();
+
+    hold(WARD);
+    reconciler.advanced(WARD, -1);
+    reconciler.onBulletin(ROUND);
+    reported();
+
+    assertThat(examined).containsExactly(evidence);
   }
 
   @Test
@@ -208,7 +232,11 @@ class ReconcilerTest {
     }
 
     @Override
-    public void examine(ConversationId conversation, ByteString evidence) {}
+    public void examine(ConversationId conversation, ByteString evidence) {
+      if (held.containsKey(conversation)) {
+        examined.add(evidence);
+      }
+    }
 
     @Override
     public void borrowProof(Receipt own, long index) {}

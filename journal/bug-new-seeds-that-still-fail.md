@@ -41,3 +41,10 @@ The likely cause is that describing such a conversation, as after any change of 
 
 Seed 5500173 never falls idle. A reader's first statement of someone else's call goes through `Summaries.of`, which has `KnownDecrees` refresh the role, and readers' turns spread those lookups over minutes. It is no loop: 18 devices asked one to three times each.
 With that refresh left out in `OpenCalls.due`, for others' calls to a role whose rota is known, the seed passed. That change has yet to be made.
+
+## Seeds from 13000000
+
+Five of 3,000 failed on `f04a1c79`. 13000262 was [an unflagged fork](bug-new-device-forgets-a-fork.md). 13002582 is like 12001461, and 13002740 like 5500173.
+
+**13001948: a device "never told its listener", and lacked the title.** Its user had been removed, and added again after a restore. It held the successor, and was fetching the end of the earlier part, which listeners must hear first. The record ended 94 ms before that answer came.
+The simulation had called the run settled, since it looks only at the parts of which a user is a member. It now ends once no device has asked anything for a second, or after five.

@@ -38,6 +38,7 @@ final class Simulation {
   private static final Duration PAST_EXPIRY = Duration.ofSeconds(130);
 
   private static final int MOST_TRIES = 8;
+  private static final int LAST_EXCHANGE_SECONDS = 5;
 
   record Result(long seed, String scene, Judgement judgement, String digest) {
     String line() {
@@ -271,7 +272,7 @@ final class Simulation {
       if (audit.isDone() && files.isPresent()) {
         files.get().fetchAll(audit.chains().keySet(), audit.erasures());
       }
-      world.runFor(Duration.ofSeconds(1));
+      letExchangesEnd();
     } while (entriesOnDevices() != before && ++tries < MOST_TRIES);
     staff.unrevoked().forEach(device -> device.recorder().describe());
     staff.devices().forEach(device -> device.recorder().noteSuccessors());
@@ -285,6 +286,22 @@ final class Simulation {
       world.record(new Observation.Ended(world.millis()));
     }
     return Judgement.of(new EventIndex(world.events()));
+  }
+
+  /**
+   * Someone who was added after a restore may hold the successor, and still fetch what it cites.
+   */
+  private void letExchangesEnd() {
+    int before;
+    int seconds = 0;
+    do {
+      before = requestsOfDevices();
+      world.runFor(Duration.ofSeconds(1));
+    } while (requestsOfDevices() != before && ++seconds < LAST_EXCHANGE_SECONDS);
+  }
+
+  private int requestsOfDevices() {
+    return staff.devices().stream().mapToInt(SimulatedDevice::requests).sum();
   }
 
   private void recordReplacedKeeper(ConversationId id, Access access) {

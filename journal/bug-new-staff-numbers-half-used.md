@@ -16,4 +16,10 @@
 
 **Second fix.** With `--without-numbers`, a list still invited a namesake to a colleague's login. A row with no number now gets no invitation if its login has ever had a device. The test is `aListWithoutNumbersInvitesNobody…`.
 
-**No fix is possible** for the rest. If an operator invites a login by name, or the provider vouches for one that has never signed in, a namesake's request has the same bytes as the owner's request for a second device. Refusing both would leave a hospital without numbers no way to replace a phone.
+**Third fix.** It was argued that no more could be done, since a namesake's invitation is asked for in the same words as the owner's second. An independent check by a model saw that the operator can be asked which it is.
+`invite` now refuses a known login unless its own staff number comes with it, or `--same-person`. That covers a login with no device, which may have been written to, and a first number for a login that had none. A list skips such rows.
+The command checks this, from the directory, so it holds against an authority of 0.5.0 too. The tests are `NamesakeTest` and `ListSlipsTest.aKnownLogin…` and `aListInvitesNobody…`.
+
+**Cost.** A second device takes one more option, and so does an invitation that has expired, where there are no numbers.
+
+**Left.** `sync` believes the first number that a list gives a login, and shows that in its plan. The provider's word is taken for a login that has never signed in. `enroll USER`, for a cluster on the same computer, enrols as whoever it names.

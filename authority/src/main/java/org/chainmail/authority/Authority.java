@@ -433,7 +433,6 @@ public final class Authority implements AutoCloseable {
           .setLeft(member.left())
           .setMayHaveReturned(registrar.mayHaveReturned(member.user()))
           .setService(member.isService())
-          .setHasEnrolled(ledger.devices.hasEverEnrolled(member.user()))
           .setKeeper(keeper.equals(Optional.of(member.user())))
           .setStaffNumber(ledger.numbers.of(member.user().name()))
           .addAllDevices(

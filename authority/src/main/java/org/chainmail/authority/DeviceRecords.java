@@ -58,7 +58,6 @@ final class DeviceRecords {
   private final Map<Hash, Known> records = new ConcurrentHashMap<>();
   private final Map<ByteString, ByteString> spareKeys = new ConcurrentHashMap<>();
   private final Multimap<UserId, Hash> spareKeysOf = ArrayListMultimap.create();
-  private final Set<UserId> enrolled = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean unsaved = new AtomicBoolean();
 
   DeviceRecords(Path folder) {
@@ -72,9 +71,6 @@ final class DeviceRecords {
       if (certificate.isSpareKey()) {
         spareKeys.putIfAbsent(Protos.bytes(certificate.claims().encryptionKey()), encoded);
         spareKeysOf.put(certificate.subject(), id);
-      }
-      if (certificate.role() == Role.DEVICE) {
-        enrolled.add(certificate.subject());
       }
       records.put(id, new Known(certificate, change));
     }
@@ -105,10 +101,6 @@ final class DeviceRecords {
   /** Whether the directory has ever listed this certificate, of whatever role. */
   boolean knows(Hash id) {
     return records.containsKey(id);
-  }
-
-  boolean hasEverEnrolled(UserId user) {
-    return enrolled.contains(user);
   }
 
   DeviceRecord of(Certificate device) {

@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import com.google.common.collect.Maps;
+import org.chainmail.wire.directory.Namesakes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -124,19 +126,19 @@ public record StaffList(
     return people.stream().filter(person -> numbers.flawOf(person).isPresent()).toList();
   }
 
-  /** Unnumbered, on a login that has had a device, so the row may be a namesake's. */
+  /** On a known login that no staff number shows to be theirs. */
   public Set<UserId> possibleNamesakes(List<PersonRecord> directory) {
-    Map<String, String> numbersOfUsed =
-        directory.stream()
-            .filter(it -> it.getHasEnrolled() && !it.getLeft())
-            .collect(Collectors.toMap(PersonRecord::getUser, PersonRecord::getStaffNumber));
+    Map<String, PersonRecord> known = Maps.uniqueIndex(directory, PersonRecord::getUser);
+    Set<Person> unnumbered = Set.copyOf(unnumbered());
     Set<UserId> possible = new LinkedHashSet<>();
-    for (Person person : unnumbered()) {
-      String bound = numbersOfUsed.get(person.user.name());
-      // The authority itself refuses a row that would change the number.
-      if (bound != null
-          && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
-        possible.add(person.user);
+    for (Person person : people) {
+      PersonRecord owner = known.get(person.user.name());
+      if (owner != null && Namesakes.couldTake(owner, !unnumbered.contains(person))) {
+        String bound = owner.getStaffNumber();
+        // The authority itself refuses a row that would change the number.
+        if (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound))) {
+          possible.add(person.user);
+        }
       }
     }
     return possible;

@@ -46,9 +46,10 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
    * Compares the two.
    *
    * @param kept those who stay although the list lacks them, beside services and the keeper
+   * @param possibleNamesakes those who are not to be invited again
    */
   public static StaffPlan of(
-      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations)
+      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Set<UserId> possibleNamesakes, Duration invitations)
       throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));
@@ -59,7 +60,6 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
       }
     }
     List<Step> steps = new ArrayList<>();
-    Set<UserId> possibleNamesakes = list.possibleNamesakes(directory);
     List<UserId> uninvited = new ArrayList<>();
     for (StaffList.Person person : list.people()) {
       PersonRecord before =

@@ -473,7 +473,7 @@ class DirectoryTest {
   void anOperatorThatTheDirectoryLostMayDoNothing() throws Exception {
     Identity lost = hospital.authority.issuer().newIdentity(Role.OPERATOR, "oscar");
     try (AuthorityClient client = AuthorityClient.connect(lost, List.of(hospital.address))) {
-      assertThatThrownBy(() -> client.invite(ALICE, "", Duration.ofDays(1)))
+      assertThatThrownBy(() -> client.inviteOwner(ALICE, "", Duration.ofDays(1)))
           .hasMessageContaining("not in the directory");
     }
   }

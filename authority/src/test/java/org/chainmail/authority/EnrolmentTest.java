@@ -178,7 +178,7 @@ class EnrolmentTest {
   @Test
   void aDisplayNameMayNotHoldControlCharacters() {
     for (String name : List.of("Al\u001b[2Jice", "Alice\u202e")) {
-      assertThatThrownBy(() -> hospital.operator().invite(ALICE, name, Duration.ofDays(1)))
+      assertThatThrownBy(() -> hospital.operator().inviteOwner(ALICE, name, Duration.ofDays(1)))
           .hasMessageContaining("control character");
     }
   }

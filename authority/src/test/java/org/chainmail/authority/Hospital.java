@@ -148,7 +148,7 @@ final class Hospital implements AutoCloseable {
   }
 
   Invitation invite(String user) throws IOException {
-    return operator.invite(new UserId(user), "Dr " + user, Duration.ofDays(1));
+    return operator.inviteOwner(new UserId(user), "Dr " + user, Duration.ofDays(1));
   }
 
   Enrolment redeem(Invitation invitation, Keys keys) throws Exception {

@@ -55,16 +55,16 @@ class RegisterTest {
     hospital.operator().revoke(BOB, phone.id());
     hospital.restart();
 
-    assertThatThrownBy(() -> hospital.operator().invite(BOB, "Bob Stone", DAY))
+    assertThatThrownBy(() -> hospital.operator().inviteOwner(BOB, "Bob Stone", DAY))
         .hasMessageContaining("bob is the login of \"Bob O'Ray\"");
-    assertThat(hospital.operator().invite(BOB, "", DAY).terms().displayName())
+    assertThat(hospital.operator().inviteOwner(BOB, "", DAY).terms().displayName())
         .isEqualTo("Bob O'Ray");
-    assertThat(hospital.operator().invite(BOB, "BÖB O’RAY", DAY).user()).isEqualTo(BOB);
+    assertThat(hospital.operator().inviteOwner(BOB, "BÖB O’RAY", DAY).user()).isEqualTo(BOB);
   }
 
   @Test
   void aNewNameCancelsOnlyTheInvitationsInTheOldOne() throws Exception {
-    Invitation old = hospital.operator().invite(BOB, "Bob Ray", DAY);
+    Invitation old = hospital.operator().inviteOwner(BOB, "Bob Ray", DAY);
     JudgedOrders renaming =
         hospital.operator().draft(List.of(inviting("bob", "Bob Stone").setRenamed(true).build()));
     renaming.apply();
@@ -83,7 +83,7 @@ class RegisterTest {
         hospital
             .operator()
             .draft(List.of(inviting("ann", "Ann").build(), inviting("bob", "Bob Stone").build()));
-    hospital.operator().invite(BOB, "Bob Ray", DAY);
+    hospital.operator().inviteOwner(BOB, "Bob Ray", DAY);
 
     assertThatThrownBy(draft::apply).hasMessageContaining("Bob Ray");
     assertThat(hospital.operator().people()).extracting(PersonRecord::getUser).containsOnly("bob");

@@ -298,7 +298,7 @@ class SalvageTest {
     Path file = Files.writeString(hospital.root.resolve("staff.csv"), "login\nann\n");
     StaffList list = StaffList.read(file, SheetFormat.USUAL, null, null);
     StaffPlan sync =
-        StaffPlan.of(hospital.operator().people(), list, Set.of(BEN), Duration.ofDays(1));
+        StaffPlan.of(hospital.operator().people(), list, Set.of(BEN), Set.of(), Duration.ofDays(1));
     hospital.operator().draft(sync.steps().stream().map(StaffPlan.Step::order).toList()).apply();
 
     handBack(current);
@@ -400,7 +400,7 @@ class SalvageTest {
     Enrolling labelled = new Enrolling(keys.signing(), keys.encryption(), "Ward phone");
     hospital.ask(
         null,
-        labelled.redeem(hospital.operator().invite(BEN, "Ben Ray", Duration.ofDays(1)).toText()));
+        labelled.redeem(hospital.operator().inviteOwner(BEN, "Ben Ray", Duration.ofDays(1)).toText()));
     PersonRecord ben = hospital.operator().person(BEN).orElseThrow();
     List<DirectoryChange> branch = restoreButKeepACopy();
 

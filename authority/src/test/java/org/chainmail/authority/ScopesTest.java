@@ -193,7 +193,7 @@ class ScopesTest {
     Order ottoLeaves = Order.newBuilder().setUser("otto").setLeaves(true).build();
     Revoke.Builder root = Revoke.newBuilder().setUnlisted(Protos.bytes(Hash.ZERO));
     return List.of(
-        new Deed(Scope.HELP_DESK, "invite alice", it -> it.invite(ALICE, "", DAY)),
+        new Deed(Scope.HELP_DESK, "invite alice", it -> it.inviteOwner(ALICE, "", DAY)),
         new Deed(
             Scope.HELP_DESK,
             "certify device bob",
@@ -208,7 +208,7 @@ class ScopesTest {
             "list-roles ICU [alice], by hand",
             it -> it.listRoles(List.of(rota.toBuilder().setByHand(true).build()))),
         new Deed(Scope.HELP_DESK, "revoke alice, leaver", it -> it.revokeLeaver(ALICE)),
-        new Deed(Scope.RECORDS, "invite keeper", it -> it.invite(KEEPER, "", DAY)),
+        new Deed(Scope.RECORDS, "invite keeper", it -> it.inviteOwner(KEEPER, "", DAY)),
         new Deed(
             Scope.RECORDS,
             "certify device keeper",

@@ -136,11 +136,11 @@ class WhoGetsInTest {
   @Test
   void namesWithOtherAccentsAreTwoPeopleButAccentsMayBeLeftOut() throws Exception {
     Duration day = Duration.ofDays(1);
-    hospital.operator().invite(ADA, "Lê Hùng", day);
+    hospital.operator().inviteOwner(ADA, "Lê Hùng", day);
 
-    assertThatThrownBy(() -> hospital.operator().invite(ADA, "Lê Hưng", day))
+    assertThatThrownBy(() -> hospital.operator().inviteOwner(ADA, "Lê Hưng", day))
         .hasMessageContaining("--renamed");
-    assertThat(hospital.operator().invite(ADA, "LE HUNG", day).user()).isEqualTo(ADA);
+    assertThat(hospital.operator().inviteOwner(ADA, "LE HUNG", day).user()).isEqualTo(ADA);
   }
 
   @Test

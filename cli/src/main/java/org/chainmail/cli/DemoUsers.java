@@ -89,7 +89,7 @@ final class DemoUsers {
         if (isLocked(user)) {
           continue; // A new device would read what the passphrase guards.
         }
-        Invitation invitation = authority.invite(new UserId(user), "", LINK_LIFETIME);
+        Invitation invitation = authority.inviteOwner(new UserId(user), "", LINK_LIFETIME);
         links.put(user, invitation.linkAt(page.replace("//localhost", "//" + user + ".localhost")));
       }
     }

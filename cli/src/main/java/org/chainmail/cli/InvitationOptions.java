@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import org.chainmail.wire.authority.PersonRecord;
 import java.util.function.Consumer;
 import org.chainmail.authority.StaffList;
 import org.chainmail.frames.directory.Invitation;
@@ -35,6 +37,11 @@ final class InvitationOptions {
       names = "--renumbered",
       description = "A login with another staff number is still the same person's.")
   boolean renumbered;
+
+  @Option(
+      names = "--same-person",
+      description = "A known login is for its owner, although no staff number shows that.")
+  boolean samePerson;
 
   @Mixin SheetOptions sheet = new SheetOptions();
 
@@ -82,10 +89,14 @@ final class InvitationOptions {
     return read;
   }
 
+  Set<UserId> possibleNamesakes(StaffList list, List<PersonRecord> directory) {
+    return samePerson ? Set.of() : list.possibleNamesakes(directory);
+  }
+
   static void tellOfUninvited(Collection<UserId> possibleNamesakes, Consumer<String> operator) {
     if (!possibleNamesakes.isEmpty()) {
       operator.accept(
-          "Not invited, since their logins have been used, and no staff number shows that it was by them: %s. Make sure of each, and then run 'authority invite USER'."
+          "Not invited, since their logins are known, and no staff number shows that they are the same people: %s. Make sure of each, and then run 'authority invite USER --same-person'."
               .formatted(Joiner.on(", ").join(possibleNamesakes)));
     }
   }

@@ -12,6 +12,8 @@ import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.identity.PrivateFiles;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.directory.Namesakes;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,6 +100,7 @@ final class InviteCommand extends AuthorityAction {
   }
 
   private JudgedOrders draft(AuthorityClient authority) throws IOException {
+    boolean confirms = options.returning || options.renamed || options.renumbered;
     if (user != null && staff == null) {
       Order.Builder order = Order.newBuilder().setUser(user.name()).setName(name.strip());
       if (number != null) {
@@ -108,15 +111,19 @@ final class InviteCommand extends AuthorityAction {
         }
         order.setStaffNumber(number.strip());
       }
-      return authority.draft(List.of(inviting(service ? order.setService(true) : order)));
+      JudgedOrders draft =
+          authority.draft(List.of(inviting(service ? order.setService(true) : order)));
+      // The authority's own objection says more.
+      if (!confirms && !options.samePerson && draft.rulings().getFirst().getObjection().isEmpty()) {
+        requireNoNamesake(authority, user);
+      }
+      return draft;
     }
-    boolean confirms = options.returning || options.renamed || options.renumbered;
     if (user != null || staff == null || !name.isEmpty() || number != null || service || confirms) {
       throw misuse("Give either USER, with any options about that one person, or --csv.");
     }
     StaffList list = options.read(staff, this::tell);
-    Set<UserId> uninvited =
-        list.unnumbered().isEmpty() ? Set.of() : list.possibleNamesakes(authority.people());
+    Set<UserId> uninvited = options.possibleNamesakes(list, authority.people());
     InvitationOptions.tellOfUninvited(uninvited, this::tell);
     List<Order> orders =
         list.people().stream()
@@ -131,6 +138,14 @@ final class InviteCommand extends AuthorityAction {
       tell(nameless + " have no name in the list. --name-column says where names are.");
     }
     return draft;
+  }
+
+  private void requireNoNamesake(AuthorityClient authority, UserId login) throws IOException {
+    PersonRecord known = authority.person(login).orElse(null);
+    if (known != null
+        && Namesakes.couldTake(known, number != null && !StaffNumbers.isPlaceholder(number))) {
+      throw Namesakes.refusal(known);
+    }
   }
 
   private Order inviting(Order.Builder order) {

@@ -110,6 +110,49 @@ class ListSlipsTest extends OperatorTest {
   }
 
   @Test
+  void aKnownLoginIsInvitedOnlyByItsStaffNumberOrOnTheOperatorsWord() throws IOException {
+    operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");
+    operate(Exit.DONE, "invite", "ada", "--staff-number", "1");
+    operate(Exit.DONE, "invite", "locum", "--staff-number", "N/A", "--without-numbers");
+
+    for (String doubtful :
+        new String[] {
+          "jsmith",
+          "JSmith,--name,John Smith",
+          "jsmith,--staff-number,2",
+          "jsmith,--service",
+          "ada",
+          "locum,--staff-number,N/A,--without-numbers"
+        }) {
+      assertThat(operate(Exit.ERROR, ("invite," + doubtful).split(",")))
+          .contains("--same-person");
+    }
+    assertThat(operate(Exit.DONE, "list", "--invitations")).containsOnlyOnce("jsmith");
+
+    operate(Exit.DONE, "invite", "ada", "--staff-number", "01");
+    operate(Exit.DONE, "invite", "jsmith", "--same-person");
+    assertThat(operate(Exit.ERROR, "invite", "jsmith", "--name", "Jo Stone", "--same-person"))
+        .contains("--renamed");
+    assertThat(operate(Exit.ERROR, "invite", "ada", "--staff-number", "2", "--same-person"))
+        .contains("--renumbered");
+  }
+
+  /** Nor can an authority of 0.5.0 say whether a login has had a device. */
+  @Test
+  void aListInvitesNobodyToALoginThatMayOnlyHaveBeenWrittenTo() throws IOException {
+    operate(Exit.DONE, "invite", "jsmith");
+    String list = staffList("login,name", "jsmith,jsmith");
+
+    assertThat(operate(Exit.DONE, "invite", "--csv", list, "--without-numbers"))
+        .doesNotContain("jsmith");
+    assertThat(operate(Exit.DONE, "invite", "--csv", list, "--without-numbers", "--same-person"))
+        .contains("jsmith");
+    assertThat(operate(Exit.DONE, "invite", "--csv", staffList(HEADINGS, "jsmith,jsmith,2")))
+        .as("a number that the login never had")
+        .doesNotContain("jsmith");
+  }
+
+  @Test
   void theOperatorHearsOfEveryColumnAndMarkThatDecidesNothing() throws IOException {
     operate(Exit.DONE, "invite", "lab", "--service");
 

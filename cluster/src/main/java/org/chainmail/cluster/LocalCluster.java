@@ -248,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
   /** The text of an invitation for one device. */
   public String invite(String user) throws IOException {
     try (AuthorityClient authority = connectToAuthority()) {
-      return authority.invite(new UserId(user), user, INVITATION_LIFETIME).toText();
+      return authority.inviteOwner(new UserId(user), user, INVITATION_LIFETIME).toText();
     }
   }
 

@@ -40,7 +40,7 @@ final class Hospital implements AutoCloseable {
 
   Invitation invitation(UserId user, String displayName) throws IOException {
     try (AuthorityClient authority = authority()) {
-      return authority.invite(user, displayName, Duration.ofHours(1));
+      return authority.inviteOwner(user, displayName, Duration.ofHours(1));
     }
   }
 

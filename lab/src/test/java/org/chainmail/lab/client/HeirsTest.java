@@ -37,7 +37,7 @@ class HeirsTest {
     Device zoe = hospital.device("zoe");
     Device bob = hospital.device("bob");
     UserId abe = hospital.user("abe");
-    hospital.order(authority -> authority.invite(abe, "Abe", Duration.ofDays(1)));
+    hospital.order(authority -> authority.inviteOwner(abe, "Abe", Duration.ofDays(1)));
     Conversation ward = get(ann.create("Ward 7", List.of(abe, zoe.user())));
     saved(ward.add(bob.user()));
     saved(ward.send("stop dose"));

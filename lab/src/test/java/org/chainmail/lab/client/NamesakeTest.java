@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ class NamesakeTest {
   @RegisterExtension final Hospital hospital = new Hospital(NamesakeTest.class);
 
   @Test
-  @KnownIssue(failsAt = "the newcomer's invitation")
   void aNewcomerWithNoStaffNumberIsNotInvitedToAColleaguesLogin() throws IOException {
     UserId colleague = hospital.enrol("jsmith").signer().certificate().subject();
 

@@ -139,7 +139,7 @@ final class Personnel implements AutoCloseable {
   }
 
   private void enrol(AuthorityClient authority, UserId user) throws IOException {
-    Invitation invitation = authority.invite(user, user.name(), Duration.ofHours(1));
+    Invitation invitation = authority.inviteOwner(user, user.name(), Duration.ofHours(1));
     enrolled.add(redeem(invitation));
     used.add(invitation);
   }

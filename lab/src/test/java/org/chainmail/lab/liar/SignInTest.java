@@ -97,7 +97,7 @@ class SignInTest extends Story {
         AuthorityClient.connect(
             hospital.authority().newIdentity(Role.OPERATOR, "olga"),
             List.of(authority.address()))) {
-      invitation = operator.invite(new UserId("carol"), "", Duration.ofHours(1)).toText();
+      invitation = operator.inviteOwner(new UserId("carol"), "", Duration.ofHours(1)).toText();
     }
     return new FrontDoor(hospital.authority().anchor(), List.of(authority.address()))
         .atSharedPc(key, invitation)

@@ -149,8 +149,21 @@ public final class AuthorityClient implements AutoCloseable {
     return new Identity(new Signer(certificate, key), anchor.copy(), tls);
   }
 
-  /** Refused for a leaver, and for a login that has another name. An empty name keeps theirs. */
+  /** For a newcomer, and so refused for a login that anyone has had. */
   public Invitation invite(UserId user, String displayName, Duration lifetime) throws IOException {
+    PersonRecord known = person(user).orElse(null);
+    if (known != null && Namesakes.couldTake(known, false)) {
+      throw Namesakes.refusal(known);
+    }
+    return inviteOwner(user, displayName, lifetime);
+  }
+
+  /**
+   * For whoever has the login, if anyone does. The caller vouches that it is the same person.
+   * Refused for a leaver, and for a login that has another name. An empty name keeps theirs.
+   */
+  public Invitation inviteOwner(UserId user, String displayName, Duration lifetime)
+      throws IOException {
     Order.Builder order =
         Order.newBuilder()
             .setUser(user.name())

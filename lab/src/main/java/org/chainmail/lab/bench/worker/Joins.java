@@ -59,7 +59,7 @@ final class Joins {
     try (AuthorityClient authority = cluster.connectToAuthority()) {
       for (Event.Join join : joins) {
         Invitation invitation =
-            authority.invite(
+            authority.inviteOwner(
                 stage.cast.name(join.user()), Cast.displayName(join.user()), INVITATION_LIFE);
         invitations.put(join, invitation);
       }

@@ -135,8 +135,11 @@ public record StaffList(
       PersonRecord owner = known.get(person.user.name());
       if (owner != null && Namesakes.couldTake(owner, !unnumbered.contains(person))) {
         String bound = owner.getStaffNumber();
-        // The authority itself refuses a row that would change the number.
-        if (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound))) {
+        boolean keepsName =
+            person.displayName.equals(owner.getUser())
+                || Names.samePerson(owner.getName(), person.displayName);
+        // The authority itself refuses a row that would change the name or the number.
+        if (keepsName && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
           possible.add(person.user);
         }
       }

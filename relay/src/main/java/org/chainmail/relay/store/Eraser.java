@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.storage.Changes;
@@ -45,13 +46,20 @@ final class Eraser {
             });
     // An order can be seen a moment before the run that holds it.
     orders.removeIf(order -> order.before > store.summary(order.conversation).length());
-    orders.forEach(order -> eraseChunks(store.facts(), order));
+    Set<Order> filesWait =
+        orders.stream()
+            .filter(order -> LateOrders.isAheadOfItsPart(store, order.conversation))
+            .collect(Collectors.toSet());
+    orders.removeIf(order -> filesWait.contains(order) && order.from == order.before);
+    orders.stream()
+        .filter(order -> !filesWait.contains(order))
+        .forEach(order -> eraseChunks(store.facts(), order));
     boolean completed = false;
     for (Order order : orders) {
       long end = Math.min(order.before, order.from + MOST_ENTRIES);
       eraseBodies(store, order.conversation, order.from, end);
       Changes progress = new Changes();
-      if (end == order.before) {
+      if (end == order.before && !filesWait.contains(order)) {
         progress.delete(Table.ERASURE, order.key);
         completed = true;
       } else {

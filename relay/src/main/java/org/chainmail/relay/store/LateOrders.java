@@ -61,6 +61,13 @@ public final class LateOrders {
     return of(store, old).filter(order -> coversAll(store, order)).isPresent();
   }
 
+  /** Whether entries from before an order are still lost. One may be a correction that it keeps. */
+  static boolean isAheadOfItsPart(ChainStore store, ConversationId old) {
+    return of(store, old)
+        .filter(it -> it.isInItsPart() && store.summary(old).length() < it.order().index())
+        .isPresent();
+  }
+
   /** An order in the part itself may have messages after it, which have yet to come back. */
   private static boolean coversAll(ChainStore store, LateErasure order) {
     return !order.isInItsPart() && order.before() >= store.summary(order.part()).length();

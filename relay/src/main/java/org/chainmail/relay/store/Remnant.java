@@ -1,6 +1,9 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -142,6 +145,7 @@ public final class Remnant implements AutoCloseable {
         return OptionalLong.of(index);
       }
     }
+    Multimap<Long, Hash> keptFiles = citationsOfEarlierFiles(id, end);
     Head head = from == 0 ? Head.NONE : new Head(from - 1, live.hashAt(id, from - 1));
     while (head.index() + 1 < end) {
       Append.Builder run =
@@ -152,7 +156,8 @@ public final class Remnant implements AutoCloseable {
       long bytes = 0;
       while (head.index() + 1 < end
           && run.getEntriesCount() < Limits.RUN_ENTRIES
-          && bytes < RUN_BYTES) {
+          && bytes < RUN_BYTES
+          && run.getChunksCount() == 0) { // A run's last entry is the one that cites.
         Optional<ByteString> entry = entryAt(entries, state, head.index() + 1);
         if (entry.isEmpty()) {
           break;
@@ -162,6 +167,7 @@ public final class Remnant implements AutoCloseable {
           return OptionalLong.empty(); // A rival branch, and applying checks no signature.
         }
         run.addEntries(entry.get());
+        keptFiles.get(head.index()).forEach(digest -> run.addChunks(Protos.bytes(digest)));
         bytes += entry.get().size();
       }
       if (bytes == 0) {
@@ -170,6 +176,33 @@ public final class Remnant implements AutoCloseable {
       out.accept(op().setReturned(run).setErasedBefore(erased).build());
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * By index. A correction keeps its file, which the shard would otherwise erase with the first
+   * version. If the citations are damaged, the last entry cites zeros, which stand for every file.
+   */
+  private Multimap<Long, Hash> citationsOfEarlierFiles(ConversationId id, long end) {
+    Set<Hash> earlier = StoredChunks.citedOnlyBefore(live.facts(), id, Long.MAX_VALUE, _ -> {});
+    Multimap<Long, Hash> citations = ArrayListMultimap.create();
+    boolean isIntact =
+        forEachIntact(
+            Table.CITED_CHUNK,
+            Table.CITED_CHUNK.key(id).toBytes(),
+            (key, _) -> {
+              if (earlier.contains(endOf(key))) {
+                citations.put(indexOfCitation(key), endOf(key));
+              }
+            });
+    if (!isIntact) {
+      citations.put(end - 1, Hash.ZERO);
+    }
+    return citations;
+  }
+
+  private static long indexOfCitation(byte[] key) {
+    int digestAt = key.length - Hash.BYTES;
+    return ChainStore.number(Arrays.copyOfRange(key, digestAt - Long.BYTES, digestAt));
   }
 
   private Optional<ByteString> entryAt(StoredEntries entries, ChainState state, long index) {
@@ -190,12 +223,11 @@ public final class Remnant implements AutoCloseable {
   }
 
   private void giveBackCitedChunks(ConversationId id, long erasedHere) {
-    byte[] prefix = Table.CITED_CHUNK.key(id).toBytes();
     forEachIntact(
         Table.CITED_CHUNK,
-        prefix,
+        Table.CITED_CHUNK.key(id).toBytes(),
         (key, _) -> {
-          long index = ChainStore.number(Arrays.copyOfRange(key, prefix.length, prefix.length + 8));
+          long index = indexOfCitation(key);
           if (index >= erasedHere
               && index >= live.chain(id).state().access().erasedBefore()
               && index >= LateOrders.erasedBefore(live, id)) {
@@ -236,10 +268,10 @@ public final class Remnant implements AutoCloseable {
   }
 
   /** Visits outside the scan, so that only this store's own damage is passed over. */
-  private void forEachIntact(Table table, byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+  private boolean forEachIntact(Table table, byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
     List<byte[]> keys = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
-    var _ =
+    Optional<Boolean> whole =
         ifIntact(
             () -> {
               old.facts().scan(table, prefix, (key, value) -> keys.add(key) && values.add(value));
@@ -248,6 +280,7 @@ public final class Remnant implements AutoCloseable {
     for (int i = 0; i < keys.size(); i++) {
       visitor.accept(keys.get(i), values.get(i));
     }
+    return whole.isPresent();
   }
 
   private static <T> Optional<T> ifIntact(Supplier<T> read) {

@@ -27,6 +27,7 @@ import org.chainmail.relay.command.Operation;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.PutChunk;
 import org.chainmail.wire.relay.Wrap;
+import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,29 @@ class RemnantTest {
     assertWhole();
     assertThat(live.entries(id).entry(1).isErased()).isTrue();
     assertThat(given).noneMatch(Operation::hasChunk);
+  }
+
+  @Test
+  void aFileThatALostCorrectionKeepsIsErasedWithThatAndNoSooner() throws IOException {
+    Hash scan = Hash.digest(SCAN.toByteArray());
+    commit(op().setLevel(Level.THREE.number()));
+    sendScan(message("see the scan"));
+    log.forEach(operation -> apply(live, operation));
+    commit(op().setAppend(message("see the LEFT scan").addChunks(Protos.bytes(scan))));
+    say(3);
+    giveBack(setAside("n1", ""));
+
+    eraseFromTheShard(2);
+    assertThat(live.chunks().chunk(id, scan)).as("the correction's file").contains(SCAN);
+    eraseFromTheShard(3);
+    assertThat(live.chunks().chunk(id, scan)).isEmpty();
+  }
+
+  private void eraseFromTheShard(long before) {
+    Entry order = staff.control("alice", state(), new Control.Erase(before));
+    commit(op().setAppend(staff.run(state().head(), order)));
+    apply(live, log.getLast());
+    Eraser.eraseOrdered(live);
   }
 
   @Test

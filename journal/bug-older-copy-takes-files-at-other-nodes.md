@@ -11,8 +11,14 @@
 **Not taken.** Recording marks in the cluster's map would change the map, and its backup, every two seconds, and would still miss a copy that is seconds old. Looking for every shard's object at every write would cost a request for each shard, so a node's last write vouches for all that it found before.
 A refused chunk is written all the same. Its name is logged by then, and a modified device that cited an object that is nowhere could stop all files.
 
-**Cost.** Two more small requests for each write. A node that starts takes no file until every shard has had a leader. The loss of a shard's last object stops files until it is back, or the operator gives it up.
+**Cost.** Two more small requests for each write. A node that starts takes no file until it has heard of every shard. The loss of a shard's last object stops files until it is back, or the operator gives it up.
 
 **Left.** Other shards hear of a file through reports, so for under a second they can save into a copy that lacks only that file. A copy that lacks nothing cannot be told from the original, which is refused in turn if it comes back.
+
+**Why that second is still there.** Only reasoning was tried. The copy was made before the file, so nothing in it can tell. The other shard's gateway must hear from the file's shard after it has written, or the file must wait for every gateway.
+Either is a round trip, which needs a new message: the gateway asks each leader for its last files before it confirms a chunk. Waiting out the reports instead would add a second to every chunk, and still be a guess on a slow link.
+
+**A later fix.** A node that restarted while one shard had no leader refused every shard's files, though its neighbours took them. Nodes now pass on what they last heard from a silent leader, in the field that they had.
+If every node restarts meanwhile, files wait for that shard. The test is `OwnedBucketTest.aNodeThatStartsWhile…`.
 
 **Tests.** `OwnedBucketTest.whateverWasCalledSaved…`, and `BucketFilesTest.nodesThat…`. `aCopyThatIsMomentsOld…` passes without the new record too, since the marks give its copy away.

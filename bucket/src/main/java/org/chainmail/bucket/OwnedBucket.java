@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -85,6 +86,11 @@ public final class OwnedBucket implements Bucket {
 
   public boolean mayAdd() {
     return isOwn() && whyOlder.isEmpty() && (use == BucketUse.BACKUP || lastSaved.isKnown());
+  }
+
+  /** What was last saved in the shards whose leader is silent, to pass on to nodes that start. */
+  public Map<Integer, List<String>> hearsay() {
+    return lastSaved.withoutLeader();
   }
 
   private boolean isOwn() {

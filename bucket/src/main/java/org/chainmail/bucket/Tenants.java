@@ -36,9 +36,12 @@ public interface Tenants {
   /** The keys of the files that a shard saved last. Empty unless its leader says. */
   Optional<List<String>> lastSavedIn(int shard);
 
+  /** What any node that is up says of those, which it may only have heard. */
+  List<List<String>> hearsayOf(int shard);
+
   /** Whether its leader will never say, since it is of release 0.5.0 or has no bucket. */
   boolean hasMuteLeader(int shard);
 
-  /** For the shards that this node leads. */
+  /** For the shards that this node leads, and for those whose leader is silent. */
   void tellLastSaved(Map<Integer, List<String>> byShard);
 }

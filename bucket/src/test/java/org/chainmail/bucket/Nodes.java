@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Three nodes of one cluster, which hear each other at once, on a clock of their own. */
@@ -23,6 +24,7 @@ final class Nodes {
   private final Map<String, String> recorded = new HashMap<>();
   private List<String> lastSaved = List.of();
   private long nanos;
+  boolean hasLeader = true;
 
   Nodes(BucketUse use, String hospital) {
     this.use = use;
@@ -110,7 +112,14 @@ final class Nodes {
 
       @Override
       public Optional<List<String>> lastSavedIn(int shard) {
-        return Optional.of(lastSaved);
+        return hasLeader ? Optional.of(lastSaved) : Optional.empty();
+      }
+
+      @Override
+      public List<List<String>> hearsayOf(int shard) {
+        return running.values().stream()
+            .flatMap(it -> Stream.ofNullable(it.hearsay().get(shard)))
+            .toList();
       }
 
       @Override

@@ -193,6 +193,23 @@ class OwnedBucketTest {
   }
 
   @Test
+  void aNodeThatStartsWhileAShardHasNoLeaderLearnsItsLastFileFromTheOthers() {
+    Nodes nodes = hospital(BucketUse.FILES);
+    List<String> saved = new ArrayList<>();
+    assertThat(nodes.send("n1", saved)).isTrue();
+    nodes.tend(A_WHILE).hasLeader = false;
+
+    for (String node : Nodes.NAMES) {
+      nodes.tend(A_WHILE).start(node, share);
+      assertThat(nodes.tend(A_WHILE).on(node).mayAdd()).as(node).isTrue();
+    }
+
+    share.objects.remove(saved.getFirst());
+    nodes.start("n1", share);
+    assertThat(nodes.tend(A_WHILE).on("n1").mayAdd()).as("in an older copy").isFalse();
+  }
+
+  @Test
   void theOperatorCanSettleForAnOlderCopy() {
     Nodes nodes = hospital(BucketUse.FILES);
     List<String> saved = new ArrayList<>();

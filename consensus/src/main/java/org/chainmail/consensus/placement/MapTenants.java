@@ -61,6 +61,15 @@ public record MapTenants(BucketUse use, String self, ClusterMap map, NodeReports
   }
 
   @Override
+  public List<List<String>> hearsayOf(int shard) {
+    return Groups.nodeNames(map).stream()
+        .map(node -> reports.of(node).getLastSaved().getShardsMap())
+        .filter(told -> told.containsKey(shard))
+        .<List<String>>map(told -> told.get(shard).getKeysList())
+        .toList();
+  }
+
+  @Override
   public boolean hasMuteLeader(int shard) {
     return reports
         .leaderName(shard)

@@ -115,7 +115,9 @@ public final class FileBucket {
   }
 
   private synchronized void tellLastSaved() {
-    tenants.get().tellLastSaved(Map.copyOf(lastSaved));
+    Map<Integer, List<String>> known = new HashMap<>(bucket.hearsay());
+    known.putAll(lastSaved);
+    tenants.get().tellLastSaved(known);
   }
 
   /** Lists the folders that they are in. */

@@ -61,6 +61,11 @@ final class SimulatedTenants {
       }
 
       @Override
+      public List<List<String>> hearsayOf(int shard) {
+        return List.of(); // Its reports outlive their nodes.
+      }
+
+      @Override
       public boolean hasMuteLeader(int shard) {
         String leader = cluster.leaderOf(shard);
         return leader != null && !lastSaved.containsKey(leader);

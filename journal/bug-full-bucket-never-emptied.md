@@ -6,6 +6,6 @@
 
 **Fix.** Marks may always use the reserve, and a label is written only if there is none.
 
-**Left.** An S3 quota that refuses every write stops deletions too, until it is raised. That was read, and not tried.
+**Left.** An S3 quota that refuses every write stops deletions too, until it is raised. `BucketFilesTest.anErasedFileLeaves…` shows that, and no fix was tried. A node that has just started cannot leave the mark by which it tells the bucket from a copy.
 
 **Test.** `BucketTest.nodesThatStartOnAFullFolderCanMakeRoom`.

@@ -1,7 +1,6 @@
 package org.chainmail.authority;
 
 import com.google.common.collect.Maps;
-import org.chainmail.wire.directory.Namesakes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -15,13 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.directory.Namesakes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +138,8 @@ public record StaffList(
             person.displayName.equals(owner.getUser())
                 || Names.samePerson(owner.getName(), person.displayName);
         // The authority itself refuses a row that would change the name or the number.
-        if (keepsName && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
+        if (keepsName
+            && (bound.isEmpty() || StaffNumbers.same(bound, person.number.orElse(bound)))) {
           possible.add(person.user);
         }
       }

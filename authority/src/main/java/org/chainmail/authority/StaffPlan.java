@@ -49,7 +49,11 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
    * @param possibleNamesakes those who are not to be invited again
    */
   public static StaffPlan of(
-      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Set<UserId> possibleNamesakes, Duration invitations)
+      List<PersonRecord> directory,
+      StaffList list,
+      Set<UserId> kept,
+      Set<UserId> possibleNamesakes,
+      Duration invitations)
       throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));

@@ -400,7 +400,8 @@ class SalvageTest {
     Enrolling labelled = new Enrolling(keys.signing(), keys.encryption(), "Ward phone");
     hospital.ask(
         null,
-        labelled.redeem(hospital.operator().inviteOwner(BEN, "Ben Ray", Duration.ofDays(1)).toText()));
+        labelled.redeem(
+            hospital.operator().inviteOwner(BEN, "Ben Ray", Duration.ofDays(1)).toText()));
     PersonRecord ben = hospital.operator().person(BEN).orElseThrow();
     List<DirectoryChange> branch = restoreButKeepACopy();
 

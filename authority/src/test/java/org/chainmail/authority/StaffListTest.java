@@ -130,7 +130,8 @@ class StaffListTest {
 
     assertThat(people(list)).containsExactly("ada: Ada", "cy: Cy", "di: Di");
     assertThat(
-            StaffPlan.of(staff, list, Set.of(), Set.of(), Duration.ofDays(1)).count(StaffPlan.Change.LEAVES))
+            StaffPlan.of(staff, list, Set.of(), Set.of(), Duration.ofDays(1))
+                .count(StaffPlan.Change.LEAVES))
         .isOne();
   }
 

@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each shard's leader has said of the files that it saved last. That holds while the shard has
- * no leader, and nodes that start meanwhile take it from the others. One thread calls {@link #listen}.
+ * no leader, and nodes that start meanwhile take it from the others. One thread calls {@link
+ * #listen}.
  */
 final class LastSaved {
   private final Map<Integer, List<String>> byShard = new ConcurrentSkipListMap<>();

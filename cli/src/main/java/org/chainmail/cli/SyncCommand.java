@@ -57,7 +57,9 @@ final class SyncCommand extends AuthorityAction {
   int run(AuthorityClient authority) throws IOException {
     StaffList list = options.read(staff, this::tell);
     List<PersonRecord> directory = authority.people();
-    StaffPlan plan = StaffPlan.of(directory, list, kept, options.possibleNamesakes(list, directory), options.lifetime());
+    StaffPlan plan =
+        StaffPlan.of(
+            directory, list, kept, options.possibleNamesakes(list, directory), options.lifetime());
     tellWhoStaysThoughGone(directory, list);
     InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
     plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));

@@ -106,7 +106,10 @@ class AuthorityCommandsTest extends OperatorTest {
 
     assertThat(root.resolve("sent.csv")).doesNotExist();
     assertThat(operate(Exit.DONE, "list", "--invitations")).isEmpty();
-    assertThat(Invitation.parse(operate(Exit.DONE, "invite", "bob", "--same-person")).terms().displayName())
+    assertThat(
+            Invitation.parse(operate(Exit.DONE, "invite", "bob", "--same-person"))
+                .terms()
+                .displayName())
         .isEqualTo("Bob Ray");
   }
 

@@ -124,8 +124,7 @@ class ListSlipsTest extends OperatorTest {
           "ada",
           "locum,--staff-number,N/A,--without-numbers"
         }) {
-      assertThat(operate(Exit.ERROR, ("invite," + doubtful).split(",")))
-          .contains("--same-person");
+      assertThat(operate(Exit.ERROR, ("invite," + doubtful).split(","))).contains("--same-person");
     }
     assertThat(operate(Exit.DONE, "list", "--invitations")).containsOnlyOnce("jsmith");
 

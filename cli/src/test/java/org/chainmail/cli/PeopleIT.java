@@ -78,7 +78,8 @@ class PeopleIT {
             .line()
             .get("device")
             .asText();
-    String own = ward.onCluster("authority", "invite", "erin", "--same-person").succeeds().out().strip();
+    String own =
+        ward.onCluster("authority", "invite", "erin", "--same-person").succeeds().out().strip();
     String others = ward.onCluster("authority", "invite", "fred").succeeds().out().strip();
 
     assertThat(ward.as("erin", "devices", "--revoke", later).exitsWith(Exit.ERROR).err())

@@ -61,7 +61,8 @@ class BrowserTamperingTest extends LyingRelayTest {
     Identity operator = hospital.authority().newIdentity(Role.OPERATOR, "operator");
     try (AuthorityClient desk = AuthorityClient.connect(operator, List.of(authority.address()))) {
       phone =
-          browse(site.link(desk.inviteOwner(mina, "Mina Haddad", Duration.ofHours(1))), network).join();
+          browse(site.link(desk.inviteOwner(mina, "Mina Haddad", Duration.ofHours(1))), network)
+              .join();
     }
     ward = doctor.device().create("Ward 9", List.of(mina)).join().id();
     doctor.say(ward, "Checking the platelets first");

@@ -219,6 +219,41 @@ class BucketFilesTest {
   }
 
   @Test
+  void itKeepsItThoughTheOrderToEraseComesBackFirst() {
+    Ward it = Ward.withBucket();
+    Attachment other = it.sendScan();
+    Attachment scan = it.sendScan();
+    Message first = it.messagesOn(it.doctor, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    Ward.switchOff(it.nurse);
+    it.post(it.doctor, Content.of("the LEFT hip").correcting(first));
+    it.change(it.sister, new Control.Erase(first.index() + 1));
+    Stream.of(it.sister, it.doctor).forEach(Ward::switchOff);
+    it.restore(backup);
+    it.nurse.start();
+    it.outlastTheBackups();
+
+    Stream.of(it.sister, it.doctor).forEach(SimulatedDevice::start);
+    it.outlastTheBackups();
+
+    assertThat(it.tryDownload(scan)).as("the correction's file").isEqualTo(SCAN);
+    assertThat(it.tryDownload(other)).asString().contains("NOT_FOUND");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what is left of the erased file")
+  void anErasedFileLeavesABucketThatIsOverItsQuota() {
+    Ward it = Ward.withBucket();
+    it.sendScan();
+    it.bucket.refuseWrites();
+
+    it.change(it.sister, new Control.Erase(it.summaryOn(it.sister, it.ward).head().index() + 1));
+    it.outlastTheBackups();
+
+    assertThat(it.bucket.chunks()).as("what is left of the erased file").isEmpty();
+  }
+
+  @Test
   void nodesThatAllFirstStartThisReleaseWithTheShareUnmountedTakeNoFile() {
     Ward it = Ward.withBucket();
     it.sendScan();

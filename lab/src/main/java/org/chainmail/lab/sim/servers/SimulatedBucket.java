@@ -17,6 +17,7 @@ public final class SimulatedBucket implements Bucket {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private int outages;
   private boolean failsAtNextChunk;
+  private boolean isFull;
 
   /** Gives the undoing. */
   public Runnable takeDown() {
@@ -28,6 +29,11 @@ public final class SimulatedBucket implements Bucket {
   public Runnable takeDownAtNextChunk() {
     failsAtNextChunk = true;
     return () -> outages--;
+  }
+
+  /** As S3 does over a quota. */
+  public void refuseWrites() {
+    isFull = true;
   }
 
   public Map<String, byte[]> copy() {
@@ -46,6 +52,9 @@ public final class SimulatedBucket implements Bucket {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
+    if (isFull) {
+      throw new IOException("the bucket is over its quota");
+    }
     if (failsAtNextChunk && key.startsWith("shard-")) {
       failsAtNextChunk = false;
       outages++;

@@ -15,3 +15,7 @@ In `LostKeyTest`, which checks that readers are told to ask the senders, the res
 Only devices that kept wraps meant for others would have one, and a revocation could then no longer delete its device's wraps.
 
 What is left was [looked at again](what-a-restore-cannot-mend.md), and has tests that are expected to fail.
+
+**If a colleague was first.** Found by reading, while tracing [another wait](bug-wait-for-an-unused-key.md). A device without the key could hand back the entries first. The one who had left then saw nothing missing, and gave no key, so a saved order stayed locked.
+Now a former member's device that made one of its last epochs, within 35 days of the restore, wraps its keys again anyway. That costs one set of wraps for each such ward.
+`KeysAfterRestoreTest.aKeyGoesBackFromOneWhoHasLeftThoughAColleagueHandedBackItsEntry` was seen to fail. A former member who holds a key that a revoked device made still gives it only with entries.

@@ -19,7 +19,7 @@ import org.chainmail.protocol.Hash;
  */
 public record KeptChunks(DeviceStore store) {
   /** A backup that is restored must be newer than this. */
-  private static final Duration SENT_ARE_KEPT = Duration.ofDays(35);
+  public static final Duration SENT_ARE_KEPT = Duration.ofDays(35);
 
   private static final String SHELVES_NOTE = "chunks/shelves";
   private static final String SENT = "chunks/SENT";

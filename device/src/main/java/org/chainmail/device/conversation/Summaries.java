@@ -148,7 +148,7 @@ public record Summaries(
     if (conversation.gap.isWide()) {
       waits.add(Status.Wait.BACKLOG);
     }
-    if (!view.keyring().unopened().isEmpty()) {
+    if (conversation.keys.isAnyNeeded()) {
       waits.add(Status.Wait.KEY);
     }
     if (view.standing().provisional() && state.isMember()) {

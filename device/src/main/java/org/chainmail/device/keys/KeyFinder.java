@@ -77,6 +77,7 @@ public final class KeyFinder {
   private final WrappingKey own;
   private final Events events;
   private final EpochReader reader;
+  private final NeededKeys needed;
   private @Nullable Backoff wishes;
   private Set<Hash> lastWished = Set.of();
   private TreePSet<UserId> awaitedSenders = TreePSet.empty();
@@ -106,6 +107,7 @@ public final class KeyFinder {
     this.own = own;
     this.events = events;
     this.reader = new EpochReader(state, task, trust);
+    needed = new NeededKeys(state);
   }
 
   /** The relay has new wraps for this device, or another device's wish. */
@@ -134,6 +136,13 @@ public final class KeyFinder {
 
   public boolean isAsking() {
     return fetching != null || reader.isAsking();
+  }
+
+  /** Whether anything here stays locked, or may yet turn out to be, for lack of a key. */
+  public boolean isAnyNeeded() {
+    View view = state.view();
+    return needed.isAnyMissing()
+        || (!view.keyring().lacksNone() && view.origin().oldest() > 0 && isWorthAwaiting());
   }
 
   /** Whether any key is missing that is likely to arrive soon. */
@@ -233,7 +242,7 @@ public final class KeyFinder {
     boolean mayWish =
         wishes == null
             || !missing.keySet().equals(lastWished)
-            || (mayBeMember() && !isUnconfirmed() && wishes.isReady() && isTurnToRepeat());
+            || (mayBeMember() && !isUnconfirmed() && (needed.isAnyMissing() || needed.mayOpenEarlierParts()) && wishes.isReady() && isTurnToRepeat());
     if (fetching == null && (mayWish || fetchDue)) {
       fetch(missing, mayWish ? olderInTurn(unopened) : List.of(), mayWish);
     }

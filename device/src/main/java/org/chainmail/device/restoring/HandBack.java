@@ -92,6 +92,7 @@ public final class HandBack implements Sweep.Job {
       return;
     }
     conversations.get(id).state.markChanged();
+    keys.noteIfMakerHasLeft(conversations.get(id).state, decrees.notice(id).orElseThrow());
     giveAll(id, then);
   }
 

@@ -2,6 +2,9 @@ package org.chainmail.device.restoring;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.chainmail.device.content.KeptChunks;
+import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
@@ -33,6 +36,19 @@ record LostKeys(ActiveConversations conversations, DirectoryLookups directory, D
       store.putNote(NOTE + state.id(), new byte[] {1});
     }
     return owed;
+  }
+
+  /**
+   * A colleague without the key may have been first to hand back its entry, and nothing then shows
+   * that the wraps are lost.
+   */
+  void noteIfMakerHasLeft(ConversationState state, RestoreNotice notice) {
+    Keyring keyring = state.view().keyring();
+    if (!state.isMember()
+        && keyring.newestSinceMillis() > notice.atMillis() - KeptChunks.SENT_ARE_KEPT.toMillis()
+        && keyring.openers().values().stream().anyMatch(it -> it.device().equals(state.device()))) {
+      store.putNote(NOTE + state.id(), new byte[] {1});
+    }
   }
 
   private static boolean cameWithWraps(Entry entry) {

@@ -28,3 +28,14 @@ Storing a nonce with the send was rejected too: two copies that dated it differe
 **Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` check what the user is told.  The second also has the copied folder.
 
 The missing message and the unknown send were [looked at again](what-a-restore-cannot-mend.md), and have tests that are expected to fail.
+
+## A send whose place was taken
+
+A signature is good for one index. So a send can never come back if the verified old part has other entries at every index for which it was signed, whatever the relay says. Such a send was still called unknown.
+
+**Fix.** The process that queued a send remembers the furthest index for which it has signed it (`SignedPlaces`). Once the old part reaches that far without it, it moves to the successor.
+Another process that takes the send over leaves a note, and the send then stays unknown. So does one whose process has restarted: storing each index would add a synced write to every race that is lost.
+
+**Test.** `SendingAfterRestoreTest.oneWhosePlaceAnotherEntryHasTakenLandsOnce`, seen to fail. The note has no test of its own.
+
+**Left.** A send that was signed for the index just past the part's end, [which nothing online can settle](what-needs-a-new-format.md#a-send-of-unknown-fate). In a quiet ward that is every one. No drill was run, so we do not know how many of theirs this settles.

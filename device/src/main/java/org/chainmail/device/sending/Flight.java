@@ -354,7 +354,7 @@ final class Flight {
     if (signed == null || !previous.equals(signedAfter)) {
       signed = run.signedAfter(previous, state.relay().roundTripMillis());
       signedAfter = previous;
-      run.sends.forEach(send -> outcomes.countSignature(send.id()));
+      outcomes.onSigned(run, previous);
     }
     Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer);
     if (run.baseIndex() < 0) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.chainmail.protocol.Head;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Notice;
@@ -76,6 +77,7 @@ final class SendOutcomes {
   private final Wakes.Duties duties;
   private final AuthorityClock clock;
   final SendAges ages;
+  private final SignedPlaces places;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
   SendOutcomes(ConversationState state, Task task, Outbox.Events events, SendingServices services) {
@@ -86,6 +88,7 @@ final class SendOutcomes {
     this.events = events;
     store = state.store();
     ages = new SendAges(state.steps(), store, clock);
+    places = new SignedPlaces(state);
   }
 
   Arming armingOf(Run run) {
@@ -147,8 +150,9 @@ final class SendOutcomes {
     return send.writtenAtMillis() - ClockErrors.at(send.id(), store).orElse(inferred);
   }
 
-  void countSignature(SendId send) {
-    tickets.get(send).forEach(ticket -> ticket.watcher.onSigned());
+  void onSigned(Run run, Head previous) {
+    places.onSigned(run, previous);
+    run.sends.forEach(send -> tickets.get(send.id()).forEach(it -> it.watcher.onSigned()));
   }
 
   void enqueue(
@@ -223,6 +227,9 @@ final class SendOutcomes {
   void expose(Run run) {
     if (run.entries.getFirst().header().kind() == Kind.VOID) {
       store.putNote(LAST_VOID + state.id(), new Encoder().u64(run.firstSeq()).toBytes());
+    }
+    if (run.sends.stream().anyMatch(this::isInherited)) {
+      places.onTakenOver(run);
     }
     Iterator<Header> messages =
         run.entries.stream().map(Entry::header).filter(it -> it.kind() == Kind.MESSAGE).iterator();
@@ -526,10 +533,10 @@ final class SendOutcomes {
   boolean endThoseThatStay() {
     List<Outgoing> staying =
         allPending().stream()
-            .filter(send -> mayHaveLeft(send) || (send.stopReason() != null && !needsVoid(send)))
+            .filter(send -> mayYetTurnUp(send) || (send.stopReason() != null && !needsVoid(send)))
             .toList();
     for (Outgoing send : staying) {
-      if (mayHaveLeft(send)) {
+      if (mayYetTurnUp(send)) {
         abandon(send);
       } else {
         refuse(send, Objects.requireNonNull(send.stopReason()));
@@ -549,6 +556,10 @@ final class SendOutcomes {
       }
     }
     return true;
+  }
+
+  private boolean mayYetTurnUp(Outgoing send) {
+    return mayHaveLeft(send) && (mayHaveLeftUnnoted(send) || !places.areAllTaken(send));
   }
 
   /**
@@ -631,6 +642,7 @@ final class SendOutcomes {
     Outgoing moved = send.movedTo(next.state.id(), intent);
     store.forget(send.id());
     store.put(moved);
+    places.forget(send.id());
     for (Ticket ticket : tickets.removeAll(send.id())) {
       next.tickets.put(send.id(), ticket);
       state.steps().afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
@@ -768,6 +780,7 @@ final class SendOutcomes {
   }
 
   private void answerTickets(Outgoing send) {
+    places.forget(send.id());
     List<Ticket> waiting = tickets.removeAll(send.id());
     Runnable answer =
         () ->

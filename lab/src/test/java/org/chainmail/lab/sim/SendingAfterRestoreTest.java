@@ -58,6 +58,38 @@ class SendingAfterRestoreTest extends DisasterWard {
     assertThat(fateOf(doctor, id)).isInstanceOf(Outcome.Saved.class);
   }
 
+  @ParameterizedTest(name = "it has reached the relay: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneWhosePlaceAnotherEntryHasTakenLandsOnce(boolean reached) {
+    SendId id = sentIntoARestoreOfABusyWard(reached);
+
+    assertThat(fateOf(doctor, id)).isInstanceOf(Outcome.Saved.class);
+    for (SimulatedDevice reader : List.of(sister, doctor, nurse)) {
+      assertThat(wordsOn(reader)).containsExactlyInAnyOrder("stop dose", "obs are fine");
+    }
+    assertThat(now(doctor, DeviceCore::notices)).isEmpty();
+  }
+
+  private SendId sentIntoARestoreOfABusyWard(boolean reached) {
+    List<Long> backup = relay.backUp();
+    List<Runnable> cuts =
+        relay.nodes().stream()
+            .map(
+                node ->
+                    reached
+                        ? node.machine().cutWayTo(doctor.machine())
+                        : doctor.machine().cutWayTo(node.machine()))
+            .toList();
+    SendId id = queue(doctor, "stop dose");
+    world.runFor(Duration.ofMinutes(1));
+    send(sister, "obs are fine");
+    loseAllSince(backup);
+    cuts.forEach(Runnable::run);
+    resume();
+    world.runFor(SOON);
+    return id;
+  }
+
   private SendId sentIntoARestore() {
     List<Long> backup = relay.backUp();
     List<Runnable> cuts =

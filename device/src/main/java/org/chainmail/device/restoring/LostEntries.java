@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
@@ -164,8 +165,12 @@ final class LostEntries {
         .toList();
   }
 
+  static DeviceFrame.Builder showing(Ruling kept) {
+    return showing(kept.receipt(), kept.previous(), List.of(kept.entry()), kept.path());
+  }
+
   /** The path leads from the last of the entries to the receipt's root. */
-  static DeviceFrame.Builder showing(
+  private static DeviceFrame.Builder showing(
       Receipt receipt, Head previous, List<Entry> entries, List<Hash> path) {
     Append.Builder lost =
         Append.newBuilder()

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.protocol.Head;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
@@ -121,6 +122,7 @@ final class OldChainExaminer {
     ActiveConversation old = conversations.get(id);
     Kept kept = shown.orElse(Kept.NOTHING);
     kept.of(Kind.ERASE).forEach(order -> passOn(order, old));
+    handBackAfter(old.state.view().head(), kept, id);
     WitnessedLosses losses =
         WitnessedLosses.of(id, store)
             .plus(kept.removals(), old.state.view().head().index())
@@ -139,6 +141,7 @@ final class OldChainExaminer {
           if (!heard || !hasAllItCanGet(old)) {
             return false;
           }
+          handBackAfter(old.state.view().head(), kept, id); // Members may have filled the gap.
           // A successor reads the old view from the store.
           steps.task(() -> complete(id, losses.knownThrough(), unanswered)).inNextStep();
           return true;
@@ -154,6 +157,28 @@ final class OldChainExaminer {
           .map(LateErasures::showing)
           .ifPresent(proof -> old.state.requests().ask(old.state.id().shard(), proof, _ -> {}));
     }
+  }
+
+  /** Nobody else may hold them, and every reader would then stay behind for ever. */
+  private void handBackAfter(Head head, Kept kept, ConversationId id) {
+    kept.rulings().stream()
+        .filter(it -> it.previous().equals(head) && it.receipt().conversation().equals(id))
+        .findFirst()
+        .ifPresent(
+            next ->
+                conversations
+                    .get(id)
+                    .state
+                    .requests()
+                    .ask(
+                        id.shard(),
+                        LostEntries.showing(next),
+                        reply -> {
+                          if (reply.hasDone()) {
+                            conversations.get(id).gap.refresh();
+                            handBackAfter(next.head(), kept, id);
+                          }
+                        }));
   }
 
   private void complete(ConversationId id, long askedThrough, boolean unanswered) {

@@ -340,11 +340,7 @@ public final class Restoration implements ActiveConversation.Restorer {
         .requests()
         .ask(
             next.shard(),
-            LostEntries.showing(
-                founding.receipt(),
-                founding.previous(),
-                List.of(founding.entry()),
-                founding.path()),
+            LostEntries.showing(founding),
             _ -> conversations.get(next).gap.refresh());
   }
 

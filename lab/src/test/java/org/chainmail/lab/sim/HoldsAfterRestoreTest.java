@@ -224,6 +224,25 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(summaryOn(nurse, newestOn(nurse)).charter().held()).isTrue();
   }
 
+  @ParameterizedTest(name = "it was lifted again: {0}")
+  @ValueSource(booleans = {false, true})
+  void nobodyStaysBehindForAHoldThatTheWitnessHas(boolean lifted) {
+    List<Long> backup = relay.backUp();
+    suspend(sister, doctor, nurse);
+    outcomeOf(keeper, new Control.Hold(true));
+    if (lifted) {
+      outcomeOf(keeper, new Control.Hold(false));
+    }
+    switchOff(keeper);
+    restore(backup);
+    wake(sister, doctor, nurse);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(nurse, ward).status().missing()).isEmpty();
+    assertThat(summaryOn(nurse, newestOn(nurse)).charter().held()).isEqualTo(!lifted);
+  }
+
   @Test
   void membersGiveAHoldToAWitnessThatHasLostItsDisk() {
     List<Long> backup = relay.backUp();

@@ -111,11 +111,15 @@ class WitnessedChangesTest extends DisasterWard {
         .allSatisfy(it -> assertThat(wordsOn(it)).containsExactly("give dose", "stop dose"));
   }
 
-  @Test
-  void anOrderToEraseThatOnlyTheWitnessHasGoesBack() {
+  @ParameterizedTest(name = "after a gap: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOrderToEraseThatOnlyTheWitnessHasGoesBack(boolean afterAGap) {
     send(doctor, "to be erased");
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
+    if (afterAGap) {
+      send(doctor, "lost for good, so that the order cannot take its place in the chain");
+    }
     outcomeOf(doctor, new Control.Erase(2));
     doctor.machine().kill();
     restore(backup);
@@ -125,7 +129,7 @@ class WitnessedChangesTest extends DisasterWard {
     settle();
 
     assertThat(wordsOn(tablet)).doesNotContain("to be erased");
-    assertThat(summaryOn(tablet, ward).head().index()).isEqualTo(1);
+    assertThat(summaryOn(tablet, ward).head().index()).isEqualTo(afterAGap ? 1 : 2);
     assertThat(summaryOn(tablet, ward).status().alarms()).isEmpty();
   }
 }

@@ -20,3 +20,10 @@ None of this holds if a witness shows that she had been dismissed.
 
 **Left.** An author who was dismissed in the successor, or left there, before her change came back. Her honest entry and one that she signs afterwards are the same bytes.
 Only a witness's unsigned word could date it, and a witness could then help to add a reader. The admins are told of the addition, though not of the title.
+
+**Narrowed.** The bytes are the same, but a device that held them before the restore knows which they are. Each device now notes when it last verified a change of members or of the title while the shard was open (`ChangeSeen`).
+If that was before the restore's notice, and the change is within the length that a witness recorded, an admin's device repeats it on her own authority.
+
+The first version went by the device alone. But a slow clock and a relay that hid the restore would then have passed a forgery. Now that takes a lying witness as well. It costs one small write for each such change.
+
+`orIfAnAdminWhoKnewNothingOfThemDismissedHim` now has witnesses that are a week old. Two tests are expected to fail: its old form, with young witnesses, and one in which only a plain member saw the changes.

@@ -59,6 +59,11 @@ public record FormerRulers(long size, Set<UserId> users) {
     return new FormerRulers(size, users);
   }
 
+  /** Whether the entry is known to have been in time. */
+  boolean isDated(long index) {
+    return index < size && size != Long.MAX_VALUE;
+  }
+
   public boolean voids(long index, UserId sender) {
     return index >= size && users.contains(sender);
   }

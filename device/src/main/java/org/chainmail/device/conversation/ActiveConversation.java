@@ -3,6 +3,7 @@ package org.chainmail.device.conversation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.device.chain.ChangeSeen;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -307,6 +308,12 @@ public final class ActiveConversation
       if (stored.entry().header().kind() == Kind.ERASE
           || stored.entry().header().kind() == Kind.HOLD) {
         RulingProofs.onVerified(stored, state);
+      }
+      if ((stored.entry().header().kind() == Kind.MEMBERS
+              || stored.entry().header().kind() == Kind.RENAME)
+          && !gap.isClosed()
+          && !state.isRestored()) {
+        new ChangeSeen(stored.index(), device.now().get().atMillis()).save(state.id(), state.store());
       }
       if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);

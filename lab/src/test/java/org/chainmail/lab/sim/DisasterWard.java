@@ -97,6 +97,12 @@ class DisasterWard extends RestorableWard {
     return outcomes.isEmpty() ? Outcome.PENDING : outcomes.getFirst();
   }
 
+  /** Only then do they record a part's length at a restore. */
+  void letTheWitnessesAge() {
+    site.witnesses().forEach(it -> it.machine().shiftClock(Duration.ofDays(8).toMillis()));
+    passDays(8);
+  }
+
   void passDays(int days) {
     Stream.of(site.authority().machine(), sister.machine(), doctor.machine(), nurse.machine())
         .forEach(machine -> machine.shiftClock(Duration.ofDays(days).toMillis()));

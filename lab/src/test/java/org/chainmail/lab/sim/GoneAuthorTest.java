@@ -42,8 +42,26 @@ class GoneAuthorTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the members and the title")
   void orIfAnAdminWhoKnewNothingOfThemDismissedHim() {
+    letTheWitnessesAge();
+    loseHisChanges(() -> {}, () -> change(sister, hisRemoval));
+
+    assertThatTheyStand();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the members and the title")
+  void evenIfTheWitnessesAreTooYoungToDateThem() {
+    loseHisChanges(() -> {}, () -> change(sister, hisRemoval));
+
+    assertThatTheyStand();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the members and the title")
+  void evenIfOnlyAPlainMemberHadSeenThem() {
+    letTheWitnessesAge();
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
     loseHisChanges(() -> {}, () -> change(sister, hisRemoval));
 
     assertThatTheyStand();

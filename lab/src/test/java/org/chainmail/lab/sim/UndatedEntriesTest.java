@@ -30,9 +30,8 @@ class UndatedEntriesTest extends DisasterWard {
   }
 
   @BeforeEach
-  void letTheWitnessesAge() {
-    site.witnesses().forEach(it -> it.machine().shiftClock(Duration.ofDays(8).toMillis()));
-    passDays(8);
+  void ageTheWitnesses() {
+    letTheWitnessesAge();
   }
 
   @ParameterizedTest

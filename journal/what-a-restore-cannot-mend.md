@@ -50,3 +50,5 @@ Each could be ended only by risking a wrong answer.
 | A newcomer's send, behind hers in another ward, while both closed shards are down | The witnesses could say that the other ward has no successor, or the founding could list its earlier parts. But witnesses can lose their disks, and she cannot check a founder's list. Her "stop" would then overtake her "give" |
 | A new device, while both witnesses are down and only one colleague has written | That colleague may be the one who was removed. A second member's grant of a key does not help: it is unsigned in a short ward, and does not wait for lost removals to be repeated. A signed answer would be a new request. With three witnesses in three zones, nothing is saved meanwhile anyway |
 | A device that alone doubts a member | If its doubt counted, [any member could oust others](bug-039-devices-differ-on-an-old-part.md). If it sent, a thief's accomplice might read. The admins are told |
+
+[Another page](what-needs-a-new-format.md) has a design for each of these.

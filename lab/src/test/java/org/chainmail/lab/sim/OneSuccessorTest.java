@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.chainmail.protocol.Split;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -206,6 +207,44 @@ class OneSuccessorTest extends DisasterWard {
     assertThat(rivalsOn(porter, summaryOn(porter, byHand).successor().orElseThrow()))
         .as("the rivals that the newcomer is warned of")
         .containsExactly(newestOn(doctor));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the rivals of a ward that has none")
+  void aModifiedDeviceCannotRaiseThatWarning() {
+    restoreAndGoOn();
+    ConversationId next = newestOn(sister);
+    ConversationId invented = new ConversationId(next.shard(), Hash.ZERO);
+
+    say(new Split(invented, 0, true, List.of(nurse.user())), next);
+
+    assertThat(rivalsOn(doctor, next)).as("the rivals of a ward that has none").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the rivals of a ward that is still split")
+  void norWithdrawIt() {
+    SimulatedDevice porter = enrol("porter");
+    List<ConversationId> both = continueOnBranchesThatHaveDemotedEachOther();
+    seat(porter, both.getFirst());
+    assertThat(rivalsOn(porter, both.getFirst())).containsExactly(both.getLast());
+
+    say(new Split(both.getLast(), 1_000_000, false, List.of()), both.getFirst());
+
+    assertThat(rivalsOn(porter, both.getFirst()))
+        .as("the rivals of a ward that is still split")
+        .containsExactly(both.getLast());
+  }
+
+  /** As only a modified device would, without having seen it. */
+  private void say(Split word, ConversationId part) {
+    long head = summaryOn(nurse, part).head().index();
+    nurse.run(it -> it.conversation(part).change(word.change(), it.newSendId(), SendWatcher.NONE));
+    for (int i = 0; i < 1000 && nurse.view(part).orElseThrow().head().index() == head; i++) {
+      world.runFor(Duration.ofMillis(20));
+    }
+    switchOff(nurse); // Her outbox does not know such an entry for its own, and would repeat it.
+    world.runFor(Duration.ofMinutes(1));
   }
 
   @Test

@@ -15,7 +15,7 @@ public record ChangeSeen(long index, long hospitalMillis) {
     store.putNote(NOTE + id, new Encoder().u64(index).u64(hospitalMillis).toBytes());
   }
 
-  static boolean shows(ConversationId id, long index, long beforeMillis, DeviceStore store) {
+  public static boolean shows(ConversationId id, long index, long beforeMillis, DeviceStore store) {
     return store
         .note(NOTE + id, in -> new ChangeSeen(in.u64(), in.u64()))
         .filter(seen -> seen.index >= index && seen.hospitalMillis < beforeMillis)

@@ -11,7 +11,8 @@ import org.chainmail.protocol.Warrant;
 
 /**
  * The author of a lost change, who is no admin now. One who was dismissed may have written it
- * afterwards, with a relay's help, unless this device held it before the restore. One who left cannot have, if her going covers it.
+ * afterwards, with a relay's help, unless this device held it before the restore. One who left
+ * cannot have, if her going covers it.
  */
 record GoneAuthor(WardHistory history, Act act) {
   /** {@code predatesRevocation}: the change is known to be older than its device's revocation. */
@@ -24,7 +25,8 @@ record GoneAuthor(WardHistory history, Act act) {
             .filter(step -> step.deposed().contains(author()))
             .toList();
     return !unseatings.isEmpty()
-        && (wasSeenInTime() || unseatings.stream().allMatch(step -> cameAfter(step, predatesRevocation)))
+        && (wasSeenInTime()
+            || unseatings.stream().allMatch(step -> cameAfter(step, predatesRevocation)))
         && history.parts().stream()
             .skip(act.part())
             .flatMap(part -> part.ending().stream())
@@ -39,7 +41,8 @@ record GoneAuthor(WardHistory history, Act act) {
     Ending ending = history.parts().get(act.part()).ending().orElseThrow();
     Seam seam = ending.seam();
     long announced = WardParts.announcedAtMillis(seam.successor());
-    return ending.formerRulers().isDated(act.step().index()) && ChangeSeen.shows(seam.old().id(), act.step().index(), announced, seam.store());
+    return ending.formerRulers().isDated(act.step().index())
+        && ChangeSeen.shows(seam.old().id(), act.step().index(), announced, seam.store());
   }
 
   private boolean cameAfter(RosterStep unseating, boolean predatesRevocation) {

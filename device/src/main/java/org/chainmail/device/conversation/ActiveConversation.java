@@ -3,7 +3,6 @@ package org.chainmail.device.conversation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.device.chain.ChangeSeen;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -11,6 +10,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ChangeSeen;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -313,7 +313,8 @@ public final class ActiveConversation
               || stored.entry().header().kind() == Kind.RENAME)
           && !gap.isClosed()
           && !state.isRestored()) {
-        new ChangeSeen(stored.index(), device.now().get().atMillis()).save(state.id(), state.store());
+        new ChangeSeen(stored.index(), device.now().get().atMillis())
+            .save(state.id(), state.store());
       }
       if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);

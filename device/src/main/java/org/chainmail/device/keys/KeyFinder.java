@@ -242,7 +242,11 @@ public final class KeyFinder {
     boolean mayWish =
         wishes == null
             || !missing.keySet().equals(lastWished)
-            || (mayBeMember() && !isUnconfirmed() && (needed.isAnyMissing() || needed.mayOpenEarlierParts()) && wishes.isReady() && isTurnToRepeat());
+            || (mayBeMember()
+                && !isUnconfirmed()
+                && (needed.isAnyMissing() || needed.mayOpenEarlierParts())
+                && wishes.isReady()
+                && isTurnToRepeat());
     if (fetching == null && (mayWish || fetchDue)) {
       fetch(missing, mayWish ? olderInTurn(unopened) : List.of(), mayWish);
     }

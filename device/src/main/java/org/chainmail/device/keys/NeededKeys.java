@@ -3,10 +3,10 @@ package org.chainmail.device.keys;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
-import org.chainmail.device.chain.Seam;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seam;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -35,11 +35,12 @@ final class NeededKeys {
     if (missing.isEmpty() || !state.isRestored()) {
       return !missing.isEmpty();
     }
-    if (missing.containsValue(0L) || !Epochs.isFullyRead(view.keyring()) || Titles.isLocked(state)) {
+    if (missing.containsValue(0L)
+        || !Epochs.isFullyRead(view.keyring())
+        || Titles.isLocked(state)) {
       return true;
     }
-    Question question =
-        new Question(missing, view.origin().oldest(), view.head().index());
+    Question question = new Question(missing, view.origin().oldest(), view.head().index());
     if (!question.equals(asked)) {
       asked = question;
       answer = isAnyUsed(question);

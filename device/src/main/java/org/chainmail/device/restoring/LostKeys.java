@@ -2,13 +2,12 @@ package org.chainmail.device.restoring;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.chainmail.device.content.KeptChunks;
-import org.chainmail.protocol.RestoreNotice;
-import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seats;
+import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.protocol.Control;
@@ -17,6 +16,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.RestoreNotice;
 
 /**
  * Wraps keys again where a restore has lost the wraps with their entries. Members answer wishes

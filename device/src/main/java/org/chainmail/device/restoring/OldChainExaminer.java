@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.protocol.Head;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
@@ -29,6 +28,7 @@ import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 
 /**

@@ -16,6 +16,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ChangeSeen;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EarlierCutoffs;
@@ -118,14 +119,15 @@ public final class Restoration implements ActiveConversation.Restorer {
   @Override
   public void review(ActiveConversation old) {
     ConversationId id = old.state.id();
-    if (old.state.view().standing().owed() != null && !WitnessedLosses.of(id, store).complete()) {
-      examiner.examine(id, id); // What is missing may be an order to erase.
-    }
     KnownSuccessor before = KnownSuccessor.of(id, store);
     if (!before.claims().isEmpty()
         && !old.state.view().chain().isEmpty()
         && old.state.view().roster().isVerified()) {
       judgeClaims(old, before);
+    }
+    if ((old.state.view().standing().owed() != null || mayVouchForLostChange(old.state))
+        && !WitnessedLosses.of(id, store).complete()) {
+      examiner.examine(id, id); // What is missing may be an order to erase.
     }
     KnownSuccessor known = KnownSuccessor.of(id, store);
     known
@@ -142,6 +144,17 @@ public final class Restoration implements ActiveConversation.Restorer {
     UserId user = old.state.user();
     // A successor reads the old view from the store.
     known.sound().forEach(next -> steps.task(() -> passOn(next, user)).inNextStep());
+  }
+
+  /** If its author has been dismissed, that takes the witness's word too. */
+  private boolean mayVouchForLostChange(ConversationState old) {
+    return KnownSuccessor.of(old.id(), store)
+        .successor()
+        .map(conversations::view)
+        .filter(next -> next.access().isAdmin(old.user()))
+        .flatMap(next -> next.access().charter().restored())
+        .filter(cited -> ChangeSeen.shows(old.id(), cited.lastAgreed() + 1, Long.MAX_VALUE, store))
+        .isPresent();
   }
 
   /**

@@ -5,9 +5,9 @@ import java.util.Map;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Head;
 
 /**
  * How far along the chain this process has signed each send. A signature is good for one index

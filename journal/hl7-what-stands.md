@@ -35,4 +35,4 @@ Each order now needs a look-up of its audience, and more notes on the device. Ne
 
 That doubt stays, since the same bytes can be the correction of another sample of a series, whose report is yet to arrive.
 
-A folder that has lost its notes cannot tell what it posted. They could be made again only if each message carried its order's identifiers, which was not built (`hl7-forgets-what-it-posted`).
+A folder that has lost its notes cannot tell what it posted. They could be made again only if each message carried its order's identifiers, which was not built. Such posts are [put in doubt](bug-hl7-forgets-what-it-posted.md).

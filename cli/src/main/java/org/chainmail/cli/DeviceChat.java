@@ -1,5 +1,14 @@
 package org.chainmail.cli;
 
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.chainmail.client.Summary;
+import org.chainmail.protocol.Hash;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
+import org.chainmail.client.content.Condition;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +42,12 @@ record DeviceChat(Device device, Duration patience) implements Chat {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** Brief, so that a shard which is down keeps no other's wards from being read. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(2);
+
+  private static final String READ_UP_TO = "hl7.read.";
+  private static final int PAGE_ENTRIES = 256;
+
   @Override
   public Ward ward(ConversationId anyPart) {
     return wardOf(device.conversation(anyPart));
@@ -48,16 +63,24 @@ record DeviceChat(Device device, Duration patience) implements Chat {
       }
 
       @Override
-      public void save(SendId send, String text, boolean urgent, Optional<SendId> corrects)
+      public void save(
+          SendId send, String text, Patient patient, boolean urgent, Optional<Place> corrects)
           throws Rejection, InterruptedException {
+        Optional<Patient> wards =
+            DeviceAction.stored(Successors.onFrom(device, newest).getLast())
+                .flatMap(it -> Patient.inTitle(it.title()));
         Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
-        if (corrects.isPresent()) {
-          if (!(outcomeOf(corrects.get()).orElse(null) instanceof Outcome.Saved earlier)) {
-            throw Rejection.noReceiptYet();
-          }
-          content = content.correcting(standingFor(messageAt(earlier)));
+        if (wards.isPresent()) {
+          content = content.about(patient);
         }
-        send(content, newest, send);
+        if (corrects.isPresent()) {
+          content = content.correcting(standingFor(messageAt(corrects.get(), _ -> true)));
+        }
+        // One that names its patient is right under any title.
+        send(
+            content,
+            wards.isPresent() ? newest : newest.requiring(new Condition.About(wards)),
+            send);
       }
 
       @Override
@@ -83,15 +106,73 @@ record DeviceChat(Device device, Duration patience) implements Chat {
       case Outcome.Pending(boolean unknown) ->
           unknown ? Fate.Unsaved.UNKNOWN : Fate.Unsaved.PENDING;
       case Outcome.Saved saved -> {
-        Message message = messageAt(saved);
+        Place place = new Place(saved.receipt().conversation(), saved.index());
+        Message message = messageAt(place, saved.hash()::equals);
         Message standing = standingFor(message);
         boolean isWithdrawn = standing.content().filter(Content::isWithdrawn).isPresent();
         yield new Fate.Saved(
-            message.conversation(),
+            place,
             message.content().map(Content::text).filter(_ -> !isWithdrawn),
-            !standing.hash().equals(message.hash()));
+            postOf(standing).filter(_ -> !standing.hash().equals(message.hash())));
       }
     };
+  }
+
+  @Override
+  public void readOwn(Consumer<List<Post>> taker) throws Rejection, InterruptedException {
+    Optional<Rejection> failure = Optional.empty();
+    try {
+      await(device.catchUp(), CATCHING_UP);
+    } catch (Rejection e) {
+      failure = Optional.of(e);
+    }
+    for (ConversationId id : await(device.conversationIds())) {
+      Optional<Summary> part = DeviceAction.stored(device.conversation(id));
+      if (part.isPresent() && part.get().members().containsKey(device.user())) {
+        try {
+          readOwn(part.get(), taker);
+        } catch (Rejection e) {
+          failure = Optional.of(e);
+        }
+      }
+    }
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  /** One that awaits its key is read again the next time. */
+  private void readOwn(Summary part, Consumer<List<Post>> taker)
+      throws Rejection, InterruptedException {
+    String name = READ_UP_TO + part.id();
+    long from = note(name).map(Longs::fromByteArray).orElse(0L);
+    if (Successors.isStopped(part)) { // Nothing more of it may be had.
+      from = Math.max(from, part.oldest());
+    }
+    boolean isLocked = false;
+    for (; from <= part.shown(); from += PAGE_ENTRIES) {
+      int count = (int) Math.min(PAGE_ENTRIES, part.shown() + 1 - from);
+      List<Message> own =
+          Item.messagesIn(await(device.conversation(part.id()).from(from, count))).stream()
+              .filter(it -> it.author().equals(device.user()))
+              .toList();
+      taker.accept(own.stream().flatMap(it -> postOf(it).stream()).toList());
+      isLocked |= own.stream().anyMatch(it -> it.legibility() == Message.Legibility.AWAITING_KEY);
+      if (!isLocked) {
+        putNotes(Map.of(name, Longs.toByteArray(from + count)));
+      }
+    }
+  }
+
+  @Override
+  public Optional<Post> standingFor(Place own) throws Rejection, InterruptedException {
+    return postOf(standingFor(messageAt(own, _ -> true)));
+  }
+
+  private static Optional<Post> postOf(Message own) {
+    return own.content()
+        .filter(it -> !it.isWithdrawn() && !it.isRemark())
+        .map(it -> new Post(Place.of(own), own.letter().orElseThrow().id(), it.text()));
   }
 
   @Override
@@ -127,12 +208,12 @@ record DeviceChat(Device device, Duration patience) implements Chat {
     return await(device.outcome(send));
   }
 
-  private Message messageAt(Outcome.Saved saved) throws Rejection, InterruptedException {
-    Conversation part = device.conversation(saved.receipt().conversation());
-    return Item.messagesIn(await(part.from(saved.index(), 1))).stream()
+  private Message messageAt(Place place, Predicate<Hash> isMeant) throws Rejection, InterruptedException {
+    Conversation part = device.conversation(place.part());
+    return Item.messagesIn(await(part.from(place.index(), 1))).stream()
         .filter(
             it ->
-                it.hash().equals(saved.hash())
+                isMeant.test(it.hash())
                     && it.legibility() != Message.Legibility.AWAITING_KEY)
         .findAny()
         .orElseThrow(
@@ -155,8 +236,12 @@ record DeviceChat(Device device, Duration patience) implements Chat {
   }
 
   private <T> T await(CompletableFuture<T> work) throws Rejection, InterruptedException {
+    return await(work, patience);
+  }
+
+  private static <T> T await(CompletableFuture<T> work, Duration limit) throws Rejection, InterruptedException {
     try {
-      return work.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return work.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException _) {
       throw Rejection.refusal("the chat service is not answering. Send it again");
     }

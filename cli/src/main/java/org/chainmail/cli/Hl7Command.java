@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import org.chainmail.cli.hl7.ForgottenPosts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Option;
     description = "Take laboratory results (HL7 v2 ORU^R01) over MLLP, and post them.")
 final class Hl7Command extends DeviceAction {
   private static final Duration TROUBLE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SEARCH_INTERVAL = Duration.ofMinutes(1);
 
   @Option(names = "--port", required = true, paramLabel = "P", description = "0 picks a free one.")
   int port;
@@ -89,7 +91,9 @@ final class Hl7Command extends DeviceAction {
     WardRoutes routes =
         new WardRoutes(this, chat, Optional.ofNullable(routesFile), Optional.ofNullable(to));
     routes.check();
-    ResultPoster poster = new ResultPoster(chat, routes, encoding);
+    ForgottenPosts forgotten = new ForgottenPosts(chat, patience);
+    ResultPoster poster = new ResultPoster(chat, forgotten, routes, encoding);
+    Thread searching = Thread.startVirtualThread(() -> keepSearching(forgotten));
     try (MllpServer server =
         new MllpServer(bytes -> answer(new Hl7Message(bytes), poster), this::tell)) {
       InetSocketAddress at = server.listen(port, tls);
@@ -101,6 +105,24 @@ final class Hl7Command extends DeviceAction {
         Thread.sleep(TROUBLE_INTERVAL);
       }
       throw new CommandFailure(noAnswer());
+    } finally {
+      searching.interrupt();
+    }
+  }
+
+  /** Again and again, so that the next start has little to read. */
+  private static void keepSearching(ForgottenPosts forgotten) {
+    try {
+      while (true) {
+        try {
+          forgotten.search();
+          Thread.sleep(SEARCH_INTERVAL);
+        } catch (Rejection _) {
+          Thread.sleep(TROUBLE_INTERVAL);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The command is ending.
     }
   }
 

@@ -1,5 +1,8 @@
 package org.chainmail.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.chainmail.client.content.Patient;
+import org.chainmail.protocol.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -20,7 +23,8 @@ import org.chainmail.wire.Settings;
 
 /** Finds where a ward's results go. The file is read each time, so it can change. Thread-safe. */
 final class WardRoutes implements ResultPoster.Routes {
-  private record Route(Conversation to, boolean isByTitle) {}
+  /** It has a title if that is how it was found. */
+  private record Route(Conversation to, Optional<String> title) {}
 
   private final DeviceAction action;
   private final Device device;
@@ -78,23 +82,68 @@ final class WardRoutes implements ResultPoster.Routes {
   private Conversation named(String name) throws InterruptedException, ExecutionException {
     Route route = found.get(name);
     if (route == null || isOutdated(route, name)) {
-      ConversationId id = new ConversationFinder(action, device).toSendAfreshTo(name, true).id();
-      Conversation to = device.conversation(id);
-      if (DeviceAction.stored(to).isEmpty()) {
-        action.await(to.catchUp());
-      }
-      route =
-          new Route(
-              to,
-              newest(to).filter(it -> it.title().equals(name) && it.duty().isEmpty()).isPresent());
+      route = find(name);
       found.put(name, route);
     }
-    return route.isByTitle ? route.to.requiring(new Condition.Titled(name)) : route.to;
+    return route.title.map(Condition.Titled::new).map(route.to::requiring).orElse(route.to);
   }
 
+  private Route find(String name) throws InterruptedException, ExecutionException {
+    Optional<Route> tagged = taggedSince(name);
+    if (tagged.isPresent() && !hasPassedOn(name)) {
+      return tagged.get();
+    }
+    ConversationId id;
+    try {
+      id = new ConversationFinder(action, device).toSendAfreshTo(name, true).id();
+    } catch (CommandFailure e) {
+      return taggedSince(name).orElseThrow(() -> e); // The device may only now have heard of it.
+    }
+    Conversation to = device.conversation(id);
+    if (DeviceAction.stored(to).isEmpty()) {
+      action.await(to.catchUp());
+    }
+    if (newest(to).filter(it -> it.title().equals(name) && it.duty().isEmpty()).isEmpty()) {
+      return new Route(to, Optional.empty());
+    }
+    device.putNote(noteOf(name), id.toString().getBytes(UTF_8)).join();
+    return new Route(to, Optional.of(name));
+  }
+
+  /**
+   * A tag adds a patient to a title. Only the conversation that a title last led to is followed
+   * through that, since one patient's own chat may well be named after the ward.
+   */
+  private Optional<Route> taggedSince(String name) {
+    return device
+        .note(noteOf(name))
+        .join()
+        .map(id -> device.conversation(ConversationId.parse(new String(id, UTF_8))))
+        .flatMap(
+            last ->
+                newest(last)
+                    .filter(it -> !Successors.isStopped(it) && !it.title().equals(name))
+                    .filter(it -> Patient.titleWithout(it.title()).equals(name))
+                    .map(it -> new Route(last, Optional.of(it.title()))));
+  }
+
+  private boolean hasPassedOn(String name) {
+    return device.conversationsNamed(name).join().stream()
+        .anyMatch(it -> it.title().equals(name) && it.successor().isEmpty());
+  }
+
+  private static String noteOf(String name) {
+    return "hl7.route." + Hash.digest(name.getBytes(UTF_8));
+  }
+
+  /** One that has been tagged is found afresh each time. */
   private boolean isOutdated(Route route, String name) {
     return newest(route.to)
-        .filter(it -> Successors.isStopped(it) || (route.isByTitle && !it.title().equals(name)))
+        .filter(
+            it ->
+                Successors.isStopped(it)
+                    || route.title.stream()
+                        .anyMatch(title -> !title.equals(name) || !title.equals(it.title())))
         .isPresent();
   }
 

@@ -137,6 +137,46 @@ class Hl7IT extends SharedWard {
   }
 
   @Test
+  void aWardThatIsTaggedWithAPatientGetsEachResultUnderItsOwn() {
+    ward.as("alice", "send", chat, "Welcome").succeeds();
+    ward.as("lab", "read", chat).succeeds();
+    listen("--to", title);
+    assertThat(send(result("1", "7N", POTASSIUM))).contains("MSA|AA|1");
+    ward.as("alice", "tag", chat, "--patient=Jane Doe", "--patient-number=4711").succeeds();
+    ward.as("lab", "read", chat).succeeds();
+
+    assertThat(send(result("2", "7N", CORRECTION))).contains("MSA|AA|2");
+    listener.close();
+    listen("--to", title);
+    assertThat(send(result("3", "7N", SODIUM).replace("H123", "H9"))).contains("MSA|AA|3");
+
+    assertThat(ward.read("alice", chat).stream().skip(2))
+        .map(it -> it.path("patient").asText() + " " + it.path("patient_number").asText())
+        .containsExactly("Okafor, Ada H123", "Okafor, Ada H9");
+  }
+
+  @Test
+  void aCorrectionPutsInDoubtWhatWasPostedSinceTheFolderWasCopied() {
+    ward.as("lab", "read", chat).succeeds();
+    String home = ward.home("lab").toString();
+    run("cp", "-a", home, home + ".copy");
+    listen("--to", chat);
+    assertThat(send(result("1", "7N", POTASSIUM).replace("A1002", "B7"))).contains("MSA|AA|1");
+    listener.close();
+    run("rm", "-r", home);
+    run("mv", home + ".copy", home);
+    listen("--to", chat);
+
+    assertThat(send(result("2", "7N", CORRECTION).replace("A1002", "B7"))).contains("MSA|AA|2");
+
+    assertThat(ward.read("alice", chat))
+        .filteredOn(it -> it.get("corrected_by").isNull())
+        .map(it -> it.get("body").asText())
+        .hasSize(2)
+        .allMatch(it -> it.contains("may have been replaced"));
+  }
+
+  @Test
   void aResultForARoleThatHasEndedIsAnError() {
     ward.onCluster("authority", "role", "Renal registrar", "--people=alice").succeeds();
     listen("--to", "Renal registrar");
@@ -204,6 +244,10 @@ class Hl7IT extends SharedWard {
             "s_client -quiet -connect 127.0.0.1:%d -cert %s.pem -key %s.key"
                 .formatted(listener.port, as, as))
         .input(("\u000b" + message + "\u001c\r").getBytes(UTF_8));
+  }
+
+  private static void run(String... command) {
+    new Typed(new ProcessBuilder(command), folder).succeeds();
   }
 
   private static Typed openssl(String words) {

@@ -1,5 +1,9 @@
 package org.chainmail.cli.hl7;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.SendId;
@@ -12,8 +16,12 @@ public interface Chat {
     /** That of its newest part. */
     ConversationId id();
 
-    /** Returns once it is saved. */
-    void save(SendId send, String text, boolean urgent, Optional<SendId> corrects)
+    /**
+     * Returns once it is saved.
+     *
+     * @param patient its tag, where it would otherwise be read under the conversation's
+     */
+    void save(SendId send, String text, Patient patient, boolean urgent, Optional<Place> corrects)
         throws Rejection, InterruptedException;
 
     /** Fails if nobody else can receive what is saved there. */
@@ -29,9 +37,21 @@ public interface Chat {
       UNKNOWN
     }
 
-    /** Its text is empty if it has been erased or withdrawn. */
-    record Saved(ConversationId part, Optional<String> text, boolean isCorrected) implements Fate {}
+    /**
+     * @param text empty if it has been erased or withdrawn
+     * @param correction the later version that stands for it
+     */
+    record Saved(Place place, Optional<String> text, Optional<Post> correction) implements Fate {}
   }
+
+  /** A message of the bot's own, from any of its devices. */
+  record Post(Place place, SendId send, String text) {}
+
+  /** Gives those that it has not before, and fails unless it got to the end of every ward. */
+  void readOwn(Consumer<List<Post>> taker) throws Rejection, InterruptedException;
+
+  /** That message, or its newest version. Empty if it has been erased or withdrawn. */
+  Optional<Post> standingFor(Place own) throws Rejection, InterruptedException;
 
   Ward ward(ConversationId anyPart);
 

@@ -1,5 +1,9 @@
 package org.chainmail.cli.hl7;
 
+import java.util.LinkedHashSet;
+import org.chainmail.cli.hl7.Chat.Post;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +29,7 @@ final class Delivery {
   private static final class Board {
     final Chat.Ward ward;
     final List<Shown> shown = new ArrayList<>();
+    final Set<Post> doubted = new LinkedHashSet<>();
     Optional<Rejection> obstacle = Optional.empty();
 
     Board(Chat.Ward ward) {
@@ -34,7 +39,9 @@ final class Delivery {
 
   private final Ledger ledger;
   private final Chat chat;
+  private final ForgottenPosts forgotten;
   private final Report arriving;
+  private final Received received;
   private final Board target;
   private final Map<ConversationId, Board> boards = new LinkedHashMap<>();
   private final Map<Piece, String> words = new HashMap<>();
@@ -42,20 +49,29 @@ final class Delivery {
   /** A report that no ward was shown replaces nothing, since nobody has its words. */
   private final Set<Hash> counted = new HashSet<>();
 
-  Delivery(Ledger ledger, Report arriving, List<String> itsWords, Chat.Ward ward) {
+  /** Messages that have been corrected since the ledger last noted them, and to what. */
+  private final Map<Shown, Post> overtaken = new HashMap<>();
+
+  private boolean knowsEveryWard;
+
+  Delivery(
+      Ledger ledger, ForgottenPosts forgotten, Report arriving, Received received, Chat.Ward ward) {
+    this.forgotten = forgotten;
+    this.received = received;
     this.ledger = ledger;
     this.arriving = arriving;
     chat = ledger.chat();
     target = new Board(ward);
     boards.put(ward.id(), target);
     counted.add(arriving.id());
-    for (int i = 0; i < itsWords.size(); i++) {
-      words.put(new Piece(arriving.id(), i), itsWords.get(i));
+    for (int i = 0; i < received.words().size(); i++) {
+      words.put(new Piece(arriving.id(), i), received.words().get(i));
     }
   }
 
   /** One ward's failure keeps nothing from another. */
   void run() throws Rejection, InterruptedException {
+    knowsEveryWard = forgotten.awaitSearch(arriving);
     List<Report> reports = new ArrayList<>(ledger.relatedTo(arriving.facts()));
     reports.removeIf(it -> it.id().equals(arriving.id()));
     reports.add(arriving);
@@ -65,7 +81,7 @@ final class Delivery {
       }
     }
     reports.removeIf(it -> !counted.contains(it.id()));
-    Standing standing = new Standing(reports, words);
+    Standing standing = weigh(reports);
     for (Board board : boards.values()) {
       try {
         update(board, standing);
@@ -87,6 +103,54 @@ final class Delivery {
     }
     noteTheAddress();
     target.ward.requireReaders();
+    if (!knowsEveryWard && arriving.facts().revises()) {
+      throw Rejection.error(
+          "it is posted, but not every ward could be searched for the result that it replaces");
+    }
+  }
+
+  /** Also works out which of the messages that the ledger lacks are to be put in doubt. */
+  private Standing weigh(List<Report> reports) throws Rejection, InterruptedException {
+    Set<Post> unknown = new LinkedHashSet<>(overtaken.values());
+    try {
+      unknown.addAll(forgotten.near(received));
+    } catch (Rejection _) {
+      knowsEveryWard = false;
+    }
+    Standing standing = new Standing(reports, words);
+    if (unknown.isEmpty() || wasPostedBefore(standing)) {
+      return standing;
+    }
+    if (!overtaken.isEmpty()) {
+      words.keySet().removeIf(it -> !it.report().equals(arriving.id()));
+      for (Board board : boards.values()) {
+        board.shown.removeAll(overtaken.keySet());
+        board.shown.forEach(this::takeWordsOf);
+      }
+      standing = new Standing(reports, words);
+    }
+    for (Post post : unknown) {
+      for (Report report : reports) {
+        if (ForgottenPosts.conflicts(post, report, words)) {
+          standing.putInDoubt(report);
+          boardOf(post.place().part()).doubted.add(post);
+        }
+      }
+    }
+    return standing;
+  }
+
+  /** A report that is sent again leads to the same sends, and so the ledger learns them again. */
+  private boolean wasPostedBefore(Standing standing) throws Rejection, InterruptedException {
+    Optional<WardView.Step> step =
+        WardView.nextStep(target.shown, Optional.of(arriving), standing, words);
+    return step.isPresent()
+        && chat.fateOf(idOf(postingFor(step.get(), target), step.get())) instanceof Fate.Saved;
+  }
+
+  private Board boardOf(ConversationId part) {
+    Chat.Ward ward = chat.ward(part);
+    return boards.computeIfAbsent(ward.id(), _ -> new Board(ward));
   }
 
   /** So that an earlier report that is yet to arrive follows the patient there. */
@@ -97,8 +161,7 @@ final class Delivery {
   }
 
   private void look(Posting posting) throws InterruptedException {
-    Chat.Ward ward = chat.ward(posting.ward());
-    Board board = boards.computeIfAbsent(ward.id(), _ -> new Board(ward));
+    Board board = boardOf(posting.ward());
     try {
       for (Version version : posting.versions().reversed()) {
         Fate fate = chat.fateOf(version.send());
@@ -107,7 +170,14 @@ final class Delivery {
         } else if (fate instanceof Fate.Saved saved) {
           Sets.union(version.results(), version.struck())
               .forEach(piece -> counted.add(piece.report()));
-          saved.text().ifPresent(text -> see(board, new Shown(posting, version, text)));
+          if (saved.text().isPresent()) {
+            Shown message = new Shown(posting, version, saved.text().get());
+            see(board, message);
+            saved
+                .correction()
+                .filter(forgotten::isForgotten)
+                .ifPresent(it -> overtaken.put(message, it));
+          }
           return;
         }
       }
@@ -118,6 +188,10 @@ final class Delivery {
 
   private void see(Board board, Shown message) {
     board.shown.add(message);
+    takeWordsOf(message);
+  }
+
+  private void takeWordsOf(Shown message) {
     message
         .version()
         .layout()
@@ -131,32 +205,62 @@ final class Delivery {
     while (board.obstacle.isEmpty()) {
       Optional<WardView.Step> step = WardView.nextStep(board.shown, sentHere, standing, words);
       if (step.isEmpty()) {
-        return;
+        break;
       }
       take(step.get(), board);
     }
+    for (Post post : board.doubted) {
+      Optional<String> text = ForgottenPosts.inDoubt(post);
+      if (text.isPresent()) {
+        ResultPoster.requireFit(text.get());
+        SendId send = ResultPoster.idFor(chat, Names.hashOf(post.send(), text.get()));
+        board.ward.save(send, text.get(), patientOf(text.get()), false, Optional.of(post.place()));
+      }
+    }
+  }
+
+  private Patient patientOf(String text) {
+    return Heading.of(text).patient(arriving.facts().order());
+  }
+
+  private Posting postingFor(WardView.Step step, Board board)
+      throws Rejection, InterruptedException {
+    return step.corrects().isPresent() ? step.corrects().get().posting() : unused(board.ward.id());
+  }
+
+  private SendId idOf(Posting posting, WardView.Step step) throws Rejection, InterruptedException {
+    return ResultPoster.idFor(chat, Names.hashOf(posting.id(), arriving.id(), step.draft().text()));
+  }
+
+  private Optional<Place> placeCorrectedBy(WardView.Step step)
+      throws Rejection, InterruptedException {
+    if (step.corrects().isEmpty()) {
+      return Optional.empty();
+    }
+    if (chat.fateOf(step.corrects().get().version().send()) instanceof Fate.Saved earlier) {
+      return Optional.of(earlier.place());
+    }
+    throw Rejection.noReceiptYet();
   }
 
   private void take(WardView.Step step, Board board) throws Rejection, InterruptedException {
     String text = step.draft().text();
     ResultPoster.requireFit(text);
-    Posting before =
-        step.corrects().isPresent() ? step.corrects().get().posting() : unused(board.ward.id());
+    Posting before = postingFor(step, board);
     Set<Piece> earlier =
         step.corrects()
             .map(Shown::version)
             .<Set<Piece>>map(it -> Sets.union(it.results(), it.struck()))
             .orElse(Set.of());
     Map<Piece, Draft.Span> layout = step.draft().layout();
-    SendId send = ResultPoster.idFor(chat, Names.hashOf(before.id(), arriving.id(), text));
+    SendId send = idOf(before, step);
     Version version =
         new Version(send, layout, Set.copyOf(Sets.difference(earlier, layout.keySet())));
     List<Version> versions = mayBeSaved(before);
     versions.add(version);
     Posting posting = new Posting(before.id(), board.ward.id(), before.addressed(), versions);
     ledger.note(posting);
-    board.ward.save(
-        version.send(), text, step.urgent(), step.corrects().map(it -> it.version().send()));
+    board.ward.save(send, text, patientOf(text), step.urgent(), placeCorrectedBy(step));
     step.corrects().ifPresent(board.shown::remove);
     see(board, new Shown(posting, version, text));
   }

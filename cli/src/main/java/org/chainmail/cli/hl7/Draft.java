@@ -17,7 +17,7 @@ final class Draft {
   static final String TOO_LATE =
       "OUT OF DATE. A FINAL REPORT OF THIS ORDER CAME EARLIER, or a newer one did. This one does not replace it.";
   private static final String KEPT = "From the earlier report, and not sent again:";
-  private static final String EMPTIED = "A newer report of this order has replaced these results.";
+  static final String EMPTIED = "A newer report of this order has replaced these results.";
 
   record Span(int start, int end) {}
 

@@ -1,5 +1,6 @@
 package org.chainmail.cli.hl7;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -78,6 +79,20 @@ final class Fields {
   /** The text of each repeat. */
   List<String> whole(int field) {
     return Lists.transform(repeats(field), Value::text);
+  }
+
+  /** That field and all after it, as one text. */
+  String from(int field) {
+    String bar = String.valueOf(marks.field());
+    String raw = String.join(bar, fields.subList(Math.min(field, fields.size()), fields.size()));
+    return marks.plain(CharMatcher.is(marks.field()).trimTrailingFrom(raw));
+  }
+
+  /** Another segment, with this one's fields up to that. */
+  Fields renamed(String name, int lastField) {
+    List<String> kept = new ArrayList<>(fields.subList(0, Math.min(lastField + 1, fields.size())));
+    kept.set(0, name);
+    return new Fields(String.join(String.valueOf(marks.field()), kept), marks);
   }
 
   String asItCame() {

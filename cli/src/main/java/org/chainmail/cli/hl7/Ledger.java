@@ -1,5 +1,6 @@
 package org.chainmail.cli.hl7;
 
+import org.chainmail.client.SendId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.chainmail.protocol.Hash;
 record Ledger(Chat chat, String sender) {
   private static final String REPORT = "hl7.report.";
   private static final String POSTING = "hl7.posting.";
+  private static final String SEND = "hl7.send.";
   private static final String CONTROL = "hl7.control.";
 
   /**
@@ -107,7 +109,15 @@ record Ledger(Chat chat, String sender) {
   }
 
   void note(Posting posting) {
-    chat.putNotes(Map.of(POSTING + posting.id(), bytes(posting::write)));
+    Map<String, byte[]> notes = new LinkedHashMap<>();
+    notes.put(POSTING + posting.id(), bytes(posting::write));
+    posting.versions().forEach(it -> notes.put(SEND + it.send(), new byte[0]));
+    chat.putNotes(notes);
+  }
+
+  /** Whether it is a version of a posting, for any sender. */
+  static boolean hasNoted(Chat chat, SendId send) {
+    return chat.note(SEND + send).isPresent();
   }
 
   private List<Hash> filedUnder(String key) {

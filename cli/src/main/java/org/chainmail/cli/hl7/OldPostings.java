@@ -43,8 +43,8 @@ record OldPostings(Ledger ledger) {
         if (ledger.report(old.cause).isEmpty()
             && settledFateOf(old.cause) instanceof Fate.Saved saved
             && saved.text().isPresent()
-            && !saved.isCorrected()) {
-          take(old, saved.part(), saved.text().get(), next.facts().order());
+            && saved.correction().isEmpty()) {
+          take(old, saved.place().part(), saved.text().get(), next.facts().order());
         }
       }
     }
@@ -68,7 +68,7 @@ record OldPostings(Ledger ledger) {
     for (Hash each : List.of(cause, hashOf(cause, "replaces"))) {
       if (settledFateOf(each) instanceof Fate.Saved saved
           && saved.text().filter(it -> shows(it, report)).isPresent()) {
-        wards.add(ledger.chat().ward(saved.part()).id());
+        wards.add(ledger.chat().ward(saved.place().part()).id());
       }
     }
     return wards;
@@ -143,7 +143,7 @@ record OldPostings(Ledger ledger) {
             old.cause,
             old.cause,
             0,
-            new Report.Facts(orderOf(lines, next), 0, 0, corrected, old.preliminary, results)));
+            new Report.Facts(orderOf(Heading.of(text), next), 0, 0, corrected, old.preliminary, results)));
   }
 
   private static Span span(int[] starts, int firstLine, int endLine) {
@@ -158,23 +158,16 @@ record OldPostings(Ledger ledger) {
   }
 
   /** Its key had the patient, the number and the test. Its heading has what more is known. */
-  private static Order orderOf(List<String> lines, Order next) {
-    String taken =
-        Splitter.on(ReportReader.DOT)
-            .splitToStream(lines.get(Piece.TITLE))
-            .filter(it -> it.startsWith(ReportReader.TAKEN))
-            .map(it -> it.substring(ReportReader.TAKEN.length()))
-            .findFirst()
-            .orElse("");
+  private static Order orderOf(Heading heading, Order next) {
     return new Order(
-        lines.getFirst().startsWith(ReportReader.TEST),
+        heading.isTest(),
         next.patient(),
         next.person(),
         next.filler(),
         next.placer(),
         next.test(),
         Names.NONE,
-        Names.of(taken),
+        Names.of(heading.taken()),
         List.of());
   }
 }

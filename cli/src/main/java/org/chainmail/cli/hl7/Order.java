@@ -89,8 +89,12 @@ record Order(
                 valuesOf(taken).flatMap(at -> valuesOf(test).map(it -> it + "@" + at)))
             .toList();
     return patientKeys().stream()
-        .flatMap(who -> numbers.stream().map(it -> who + "/" + it))
+        .flatMap(who -> numbers.stream().map(it -> key(who, it)))
         .toList();
+  }
+
+  static String key(long patient, Object number) {
+    return patient + "/" + number;
   }
 
   private static Stream<Long> valuesOf(Names... names) {

@@ -1,5 +1,6 @@
 package org.chainmail.cli.hl7;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,8 @@ record OrderSegments(
     List<Noted> results,
     List<Fields> specimens,
     List<OrderSegments> earlier) {
+  private static final List<String> COMMENT_TYPES =
+      List.of("PI", "AI", "GI", "1R", "2R", "RE", "GR", "DR");
 
   /** A segment, the notes that follow it, and the specimen that it follows. */
   record Noted(Fields fields, List<String> notes, Optional<Fields> specimen) {
@@ -60,14 +63,35 @@ record OrderSegments(
     // What comes before the first order, such as the patient's weight, is shown with it.
     List<Noted> results = new ArrayList<>();
     List<Fields> specimens = new ArrayList<>();
+    List<OrderSegments> cancellations = new ArrayList<>();
     for (int i = 0; i < segments.size(); i++) {
       Fields segment = segments.get(i);
       switch (segment.name()) {
         case "PV1" -> visit = Optional.of(segment);
         case "ORC" -> {
-          if (leadsToARequest(segments.subList(i + 1, segments.size()))) {
+          Optional<Fields> next = requestAtStartOf(segments.subList(i + 1, segments.size()));
+          // Some senders put an ORC after its OBR.
+          boolean isOfTheLast =
+              !orders.isEmpty()
+                  && !namesAnother(segment, orders.getLast().request.fields)
+                  && (orders.getLast().control.isEmpty() || cancels(segment));
+          if (next.filter(it -> !namesAnother(segment, it) || !(isOfTheLast || cancels(segment)))
+              .isPresent()) {
             control = Optional.of(segment);
             notes = new ArrayList<>();
+          } else if (isOfTheLast && (hasANumber(segment) || orders.getLast().results.isEmpty())) {
+            orders.add(orders.removeLast().under(segment));
+          } else if (cancels(segment)) {
+            notes = new ArrayList<>();
+            cancellations.add(
+                new OrderSegments(
+                    patient,
+                    visit,
+                    Optional.of(segment),
+                    new Noted(segment.renamed("OBR", 3), notes),
+                    List.of(),
+                    List.of(),
+                    List.of()));
           }
         }
         case "OBR" -> {
@@ -100,23 +124,53 @@ record OrderSegments(
     if (orders.isEmpty() && !results.isEmpty()) {
       throw Rejection.error("an OBX segment comes before its OBR");
     }
+    if (!cancellations.isEmpty() || patient.fields.name().equals("PID")) {
+      requireAPatient(patient.fields);
+    }
+    orders.addAll(cancellations);
     return orders;
+  }
+
+  private OrderSegments under(Fields laterControl) {
+    return new OrderSegments(
+        patient, visit, Optional.of(laterControl), request, results, specimens, earlier);
+  }
+
+  static boolean cancels(Fields control) {
+    return List.of("OC", "CR", "CA").contains(control.get(1)) || control.get(5).equals("CA");
+  }
+
+  private static boolean hasANumber(Fields control) {
+    return !control.get(2).isEmpty() || !control.get(3).isEmpty();
+  }
+
+  /** By the filler's number, or else the placer's. */
+  private static boolean namesAnother(Fields control, Fields request) {
+    return Stream.of(3, 2)
+        .filter(field -> !control.get(field).isEmpty() && !request.get(field).isEmpty())
+        .findFirst()
+        .filter(field -> !control.get(field).equals(request.get(field)))
+        .isPresent();
   }
 
   private static List<String> notesIn(Fields segment) {
     if (segment.name().equals("NTE")) {
-      return segment.whole(3);
+      // Anything but a comment's type shows that the note had a bar in it.
+      return segment.from(4).isEmpty() || COMMENT_TYPES.contains(segment.get(4))
+          ? Stream.concat(
+                  segment.whole(3).stream(),
+                  segment.repeats(9).stream().map(it -> Coded.of(it).inFull()))
+              .toList()
+          : List.of(segment.from(3));
     }
     return Segments.isUnknown(segment) ? List.of(segment.asItCame()) : List.of();
   }
 
-  /** Some senders put an ORC after its OBR. */
-  private static boolean leadsToARequest(List<Fields> rest) {
+  private static Optional<Fields> requestAtStartOf(List<Fields> rest) {
     return rest.stream()
-        .map(Fields::name)
-        .filter(List.of("OBR", "OBX", "ORC")::contains)
+        .filter(it -> List.of("OBR", "OBX", "ORC").contains(it.name()))
         .findFirst()
-        .equals(Optional.of("OBR"));
+        .filter(it -> it.name().equals("OBR"));
   }
 
   private static void requireAPatient(Fields first) throws Rejection {

@@ -29,7 +29,13 @@ record Report(Hash id, Hash message, int arrival, Facts facts) {
       long sentMillis,
       boolean corrected,
       boolean preliminary,
-      List<Result> results) {}
+      List<Result> results) {
+    /** Whether it says that there is an earlier report, which no longer holds. */
+    boolean revises() {
+      return corrected
+          || results.stream().anyMatch(it -> it.effect() == Result.Effect.CANCELS_THE_ORDER);
+    }
+  }
 
   boolean isImported() {
     return arrival == 0;

@@ -19,6 +19,7 @@ final class ReportReader {
   static final String TEST = "TEST MESSAGE";
   static final String DOT = " · ";
   static final String TAKEN = "taken ";
+  static final String ORDER = "order ";
 
   private final Fields header;
   private final OrderSegments order;
@@ -36,12 +37,7 @@ final class ReportReader {
     request = order.request().fields();
     results = order.results().stream().map(ResultReader::new).toList();
     String status = request.get(25);
-    cancelled =
-        status.equals("X")
-            || order
-                .control()
-                .filter(it -> List.of("OC", "CR").contains(it.get(1)) || it.get(5).equals("CA"))
-                .isPresent();
+    cancelled = status.equals("X") || order.control().filter(OrderSegments::cancels).isPresent();
     corrected =
         List.of("X", "C", "M").contains(status)
             || results.stream().anyMatch(ResultReader::corrects);
@@ -58,7 +54,7 @@ final class ReportReader {
     boolean hasGroups = ResultReader.haveGroups(results);
     String taken = taken();
     for (ResultReader result : results) {
-      facts.add(result.facts(stage, specimenOf(result)));
+      facts.add(result.facts(stage, request.get(7), specimenOf(result)));
       words.add(result.words(taken, hasGroups, specimenOf(result)));
     }
     if (cancelled || results.isEmpty()) {
@@ -127,7 +123,7 @@ final class ReportReader {
         cancelled ? "CANCELLED" : corrected ? "CORRECTED" : preliminary ? "PRELIMINARY" : "",
         joined(" ", Coded.of(request.first(4)).label(), after("of ", parent())),
         after(TAKEN, joined(" to ", taken(), ended.equals(taken()) ? "" : ended)),
-        after("order ", firstOf(number(3).get(1), number(2).get(1))),
+        after(ORDER, firstOf(number(3).get(1), number(2).get(1))),
         after("reported ", Times.shown(request.get(22))));
   }
 
@@ -140,6 +136,7 @@ final class ReportReader {
     }
     List<String> named =
         order.earlier().stream()
+            .filter(this::mayBeTheParent)
             .flatMap(it -> it.results().stream())
             .map(ResultReader::new)
             .filter(it -> it.is(code.names(), link.get(2)))
@@ -148,7 +145,30 @@ final class ReportReader {
             .toList();
     return named.size() == 1
         ? named.getFirst()
-        : joined(" ", code.label(), bracketed(after("group ", link.get(2))));
+        : joined(" ", code.label(), bracketed(joined(", ", after("group ", link.get(2)), after("of order ", parentsNumber()))));
+  }
+
+  /** OBR-29 names it. Without that, only a number in common shows that it is no other culture. */
+  private boolean mayBeTheParent(OrderSegments other) {
+    return Stream.of(3, 2)
+        .map(
+            field ->
+                List.of(
+                    parentsNumber().isEmpty() ? number(field).get(1) : parentsNumber(field),
+                    number(other, field).get(1)))
+        .filter(both -> !both.contains(""))
+        .findFirst()
+        .filter(both -> both.getFirst().equals(both.getLast()))
+        .isPresent();
+  }
+
+  private String parentsNumber() {
+    return firstOf(parentsNumber(3), parentsNumber(2));
+  }
+
+  /** The placer's or the filler's, by its field in OBR. */
+  private String parentsNumber(int field) {
+    return request.first(29).component(field - 1).subcomponents().getFirst().text();
   }
 
   private String notes() {
@@ -159,8 +179,17 @@ final class ReportReader {
         after(
             "Collector's note: ",
             joined(", ", request.repeats(39).stream().map(it -> Coded.of(it).inFull()))),
+        isDiscontinued() ? "The order has been discontinued." : "",
         order.patient().notesAsShown(),
         order.request().notesAsShown());
+  }
+
+  /** What it has reported still holds. */
+  private boolean isDiscontinued() {
+    return order
+        .control()
+        .filter(it -> List.of("DC", "OD", "DR").contains(it.get(1)) || it.get(5).equals("DC"))
+        .isPresent();
   }
 
   private Stream<String> specimens() {
@@ -192,6 +221,11 @@ final class ReportReader {
 
   /** Either OBR or ORC may carry it. */
   private Value number(int field) {
+    return number(order, field);
+  }
+
+  private static Value number(OrderSegments order, int field) {
+    Fields request = order.request().fields();
     return order.control().filter(_ -> request.get(field).isEmpty()).orElse(request).first(field);
   }
 
@@ -224,7 +258,8 @@ final class ReportReader {
         ofSpecimens(it -> Coded.of(it.first(4)).label()),
         ofSpecimens(
             it -> joined(" ", Coded.of(it.first(8)).label(), Coded.of(it.first(9)).label())),
-        ofSpecimens(it -> Times.shown(it.get(17))));
+        ofSpecimens(it -> Times.shown(it.get(17))),
+        Names.of(request.first(29).get(2)));
   }
 
   private Names ofSpecimens(Function<Fields, String> trait) {

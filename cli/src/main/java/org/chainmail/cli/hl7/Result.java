@@ -19,13 +19,17 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
   enum Effect {
     GIVES_A_VALUE,
     VOIDS,
-    /**
-     * It makes an earlier value final or adds to it, or stands for a report that has no results.
-     */
+    /** It makes an earlier value final, or stands for a report that has no results. */
     LEAVES_ALL,
     CANCELS_THE_ORDER,
     /** Its value is empty, which in HL7 may mean that it has not changed. */
-    GIVES_NO_VALUE;
+    GIVES_NO_VALUE,
+    /** It adds to an earlier value. */
+    APPENDS;
+
+    boolean leavesAll() {
+      return this == LEAVES_ALL || this == APPENDS;
+    }
 
     boolean isAResult() {
       return this == GIVES_A_VALUE || this == GIVES_NO_VALUE;
@@ -36,7 +40,7 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
    * What was measured.
    *
    * @param group OBX-4
-   * @param taken when, and from which of several specimens
+   * @param taken when, from which site, and from which of several specimens
    * @param oldCode what release 0.5.0 knew it by
    * @param hasSuffix whether its code has a second part, which that release did not see
    */

@@ -22,11 +22,13 @@ public final class ResultPoster {
   }
 
   private final Chat chat;
+  private final ForgottenPosts forgotten;
   private final Routes routes;
   private final Charset usualEncoding;
   private final Striped<Lock> locks = Striped.lock(256);
 
-  public ResultPoster(Chat chat, Routes routes, Charset usualEncoding) {
+  public ResultPoster(Chat chat, ForgottenPosts forgotten, Routes routes, Charset usualEncoding) {
+    this.forgotten = forgotten;
     this.chat = chat;
     this.routes = routes;
     this.usualEncoding = usualEncoding;
@@ -70,7 +72,7 @@ public final class ResultPoster {
     for (int i = 0; i < all.size(); i++) {
       Chat.Ward ward = routes.to(all.get(i).ward());
       if (!use.isOld() || !old.wardsShowing(control, i, all.get(i)).contains(ward.id())) {
-        deliveries.add(new Delivery(ledger, reports.get(i), all.get(i).words(), ward));
+        deliveries.add(new Delivery(ledger, forgotten, reports.get(i), all.get(i), ward));
       }
     }
     ledger.note(control, new Use(results, false, use.isOld()));

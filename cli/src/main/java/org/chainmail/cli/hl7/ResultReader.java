@@ -1,5 +1,7 @@
 package org.chainmail.cli.hl7;
 
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import static org.chainmail.cli.hl7.Phrases.after;
 import static org.chainmail.cli.hl7.Phrases.bracketed;
 import static org.chainmail.cli.hl7.Phrases.firstOf;
@@ -36,6 +38,8 @@ final class ResultReader {
   private static final Map<String, String> VOID =
       Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
   private static final String CONFIRMED = "now final, with the value sent before";
+  private static final Set<String> NATURES = Set.of("", "A", "N", "R", "S", "SP", "B", "ST");
+  private static final String SHIFTED = "its fields may be out of place. It came as ";
   private static final String APPENDED = "B";
   private static final String NO_VALUE = "no value";
 
@@ -102,10 +106,11 @@ final class ResultReader {
   }
 
   /** A result that has no stage of its own has its report's. */
-  Result facts(Stage reports, String specimen) {
+  Result facts(Stage reports, String ordersStamp, String specimen) {
     Stage stage =
         status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
-
+    // The rest of a partial report may be other samples of a series.
+    String stamp = firstOf(result.get(14), stage == Stage.PARTIAL ? ordersStamp : "");
     Names code = Coded.of(result.first(3)).names();
     List<Value> oldCode =
         result.first(3).component(result.get(3).isEmpty() ? 2 : 1).subcomponents();
@@ -114,7 +119,7 @@ final class ResultReader {
             code.isEmpty() ? Names.of("unnamed") : code,
             Names.of(result.first(3).get(2)),
             Names.of(group()),
-            Times.names(result.get(14)).and(Names.of(specimen, "specimen")),
+            Times.names(stamp).and(Names.of(specimen, "specimen")).and(Names.of(site(), "site")),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
             oldCode.size() > 1,
             isProse()),
@@ -124,8 +129,11 @@ final class ResultReader {
   }
 
   private Effect effect() {
-    if (onlyConfirms() || status.equals(APPENDED)) {
+    if (onlyConfirms()) {
       return Effect.LEAVES_ALL;
+    }
+    if (status.equals(APPENDED)) {
+      return Effect.APPENDS;
     }
     if (VOID.containsKey(status)) {
       return Effect.VOIDS;
@@ -152,11 +160,34 @@ final class ResultReader {
                 joined(
                     ", ",
                     taken().equals(ordersTime) ? "" : after(ReportReader.TAKEN, taken()),
-                    joined(", ", coded(20).map(Coded::label)),
+                    site(),
                     after("specimen ", specimen),
                     withGroup ? after("group ", group()) : "")),
             statusInWords());
-    return joined("\n", line, noted.notesAsShown());
+    boolean isShown = isShifted() && !isADocument();
+    return joined(
+        "\n", line, isShown ? NOTE.substring(1) + SHIFTED + result.asItCame() : "", noted.notesAsShown());
+  }
+
+  /** As by a bar in its value that was not escaped. */
+  private boolean isShifted() {
+    return result.get(9).chars().anyMatch(Character::isLetter)
+        || !NATURES.contains(result.get(10))
+        || (!isAStatus(status) && shiftedStatus().isPresent());
+  }
+
+  private OptionalInt shiftedStatus() {
+    return IntStream.iterate(12, result::reaches, it -> it + 1)
+        .filter(it -> isAStatus(result.get(it)))
+        .findFirst();
+  }
+
+  private static boolean isAStatus(String field) {
+    return field.matches("[A-Z]");
+  }
+
+  private boolean isADocument() {
+    return List.of("ED", "RP").contains(result.get(2));
   }
 
   String value() {
@@ -198,7 +229,9 @@ final class ResultReader {
 
   private boolean isCritical() {
     return !VOID.containsKey(status)
-        && flags()
+        && IntStream.range(8, isShifted() ? shiftedStatus().orElse(12) : 9)
+            .boxed()
+            .flatMap(this::coded)
             .flatMap(Coded::codesAndWords)
             .flatMap(BETWEEN_FLAGS::splitAsStream)
             .anyMatch(CRITICAL.asMatchPredicate());
@@ -210,6 +243,10 @@ final class ResultReader {
 
   private Stream<Coded> coded(int field) {
     return result.repeats(field).stream().map(Coded::of);
+  }
+
+  private String site() {
+    return joined(", ", coded(20).map(Coded::label));
   }
 
   private String group() {

@@ -70,6 +70,6 @@ final class Segments {
     boolean byLineFeeds = text.startsWith("\n", text.lines().findFirst().orElse("").length());
     String segment =
         "(?:%s)%s".formatted(String.join("|", KNOWN), Pattern.quote("" + marks.field()));
-    return Pattern.compile(byLineFeeds ? "[\r\n]" : "\r\n*|\n(?=" + segment + ")");
+    return Pattern.compile(byLineFeeds ? "[\r\n]" : "\r\n*|\n[ \t]*(?=" + segment + ")");
   }
 }

@@ -124,6 +124,11 @@ final class Standing {
     return inDoubt.contains(result);
   }
 
+  /** For one that may conflict with something outside these reports. */
+  void putInDoubt(Report report) {
+    inDoubt.addAll(resultsOf(report));
+  }
+
   boolean isCritical(Piece result) {
     return critical.contains(result);
   }
@@ -158,7 +163,7 @@ final class Standing {
     ListMultimap<Long, Entry> byCode = ArrayListMultimap.create();
     for (Entry later : entries) {
       List<Long> codes = codesOf(later.result.subject());
-      if (later.result.effect() == Effect.LEAVES_ALL) {
+      if (later.result.effect().leavesAll()) {
         codes.forEach(code -> confirm(later, byCode.get(code)));
       } else if (later.result.effect().isAResult() || later.result.effect() == Effect.VOIDS) {
         Map<Hash, Agreement> orders = new HashMap<>();
@@ -257,7 +262,10 @@ final class Standing {
         || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
       return repeats(later, earlier) ? Bearing.NONE : Bearing.MAY_BE_MEANT;
     }
-    return later.allies >= earlier.twins ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
+    boolean mayLeaveAnAddendum =
+        earlier.result.effect() == Effect.APPENDS
+            && !valuesIn.containsEntry(later.report.id(), values.get(earlier.piece));
+    return later.allies >= earlier.twins && !mayLeaveAnAddendum ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
   }
 
   /** An empty line, or prose under the code of a measurement, need not be meant as a new value. */
@@ -320,7 +328,7 @@ final class Standing {
 
   private boolean differs(Entry later, Entry earlier) {
     return later.result.stage() != Stage.AWAITED
-        && earlier.result.effect() != Effect.LEAVES_ALL
+        && !earlier.result.effect().leavesAll()
         && values.containsKey(earlier.piece)
         && values.containsKey(later.piece)
         && (!valuesIn.containsEntry(earlier.report.id(), values.get(later.piece))

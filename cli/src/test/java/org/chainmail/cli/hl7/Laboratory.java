@@ -1,5 +1,6 @@
 package org.chainmail.cli.hl7;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -24,8 +25,10 @@ abstract class Laboratory {
 
   void post(String... messages) throws Rejection, InterruptedException {
     for (String message : messages) {
+      ForgottenPosts forgotten = new ForgottenPosts(chat, Duration.ZERO);
+      forgotten.search();
       var _ =
-          new ResultPoster(chat, ward -> chat.ward(PaperChat.idOf(ward)), UTF_8)
+          new ResultPoster(chat, forgotten, ward -> chat.ward(PaperChat.idOf(ward)), UTF_8)
               .post(new Hl7Message(message.getBytes(UTF_8)));
     }
   }

@@ -1,5 +1,8 @@
 package org.chainmail.cli.hl7;
 
+import java.util.function.Consumer;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +27,11 @@ final class PaperChat implements Chat {
   final Set<SendId> withdrawn = new HashSet<>();
   final Set<ConversationId> closed = new HashSet<>();
   final Map<String, byte[]> notes = new HashMap<>();
+  final List<Patient> tags = new ArrayList<>();
   Random mishaps;
+
+  /** Only a poster that has lost notes has reason to. */
+  boolean mayRepeat;
 
   private final List<Sent> pending = new ArrayList<>();
   private final Set<SendId> refused = new HashSet<>();
@@ -55,9 +62,14 @@ final class PaperChat implements Chat {
       }
 
       @Override
-      public void save(SendId send, String text, boolean urgent, Optional<SendId> corrects)
+      public void save(SendId send, String text, Patient patient, boolean urgent, Optional<Place> earlier)
           throws Rejection {
         mayCrash();
+        if (saved.stream().anyMatch(it -> it.id.equals(send) && it.text.equals(text)) && mayRepeat) {
+          return;
+        }
+        Optional<SendId> corrects = earlier.map(it -> newestOf(saved.get((int) it.index())).id);
+        tags.add(patient);
         if (fateOf(send) != Fate.Unsaved.NEVER_SENT) {
           throw new AssertionError("an id is used twice");
         }
@@ -88,15 +100,39 @@ final class PaperChat implements Chat {
     for (Sent sent : saved) {
       if (sent.id.equals(send)) {
         return new Fate.Saved(
-            sent.ward,
+            postOf(sent).place(),
             Optional.of(sent.text).filter(_ -> !withdrawn.contains(send)),
-            isCorrected(sent));
+            Optional.of(postOf(newestOf(sent))).filter(_ -> isCorrected(sent)));
       }
     }
     if (pending.stream().anyMatch(it -> it.id.equals(send))) {
       return Fate.Unsaved.PENDING;
     }
     return refused.contains(send) ? Fate.Unsaved.REFUSED : Fate.Unsaved.NEVER_SENT;
+  }
+
+  @Override
+  public void readOwn(Consumer<List<Post>> taker) {
+    taker.accept(saved.stream().map(this::postOf).toList());
+  }
+
+  @Override
+  public Optional<Post> standingFor(Place own) {
+    return Optional.of(newestOf(saved.get((int) own.index())))
+        .filter(it -> !withdrawn.contains(it.id))
+        .map(this::postOf);
+  }
+
+  private Post postOf(Sent sent) {
+    return new Post(new Place(sent.ward, saved.indexOf(sent)), sent.id, sent.text);
+  }
+
+  private Sent newestOf(Sent sent) {
+    return saved.reversed().stream()
+        .filter(it -> it.corrects.equals(Optional.of(sent.id)))
+        .findFirst()
+        .map(this::newestOf)
+        .orElse(sent);
   }
 
   @Override

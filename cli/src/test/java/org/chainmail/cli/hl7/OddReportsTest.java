@@ -1,0 +1,90 @@
+package org.chainmail.cli.hl7;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A line is given to no other order, patient or result than its own. */
+class OddReportsTest extends Laboratory {
+  private static final String HAEMOGLOBIN = "OBR|2||B1|FBC\rOBX|1|NM|HB||52|||LL|||F\r";
+
+  @Test
+  void aCorrectionOfTheMainTextLeavesItsAddendumInDoubt() throws Exception {
+    post(
+        report(1, "F", "HIST||Benign||||||F"),
+        report(2, "F", "HIST||Margin involved||||||B"),
+        report(3, "C", "HIST||Atypical||||||C"));
+
+    assertThat(standing())
+        .contains("Margin involved\n" + Draft.IN_DOUBT, "Atypical")
+        .doesNotContain("Benign");
+  }
+
+  @Test
+  void aResultOfAnotherSiteOrTimeStrikesOutNoFinalOne() throws Exception {
+    String toTheSite = "||||||F" + "|".repeat(9);
+    post(
+        report(1, "A", "MRSA||Detected" + toTheSite + "Nose", "GLU||1.9||||||F"),
+        report(2, "F", "MRSA||Absent" + toTheSite + "Groin", "GLU||7.1||||||F|||202701081030"));
+
+    assertThat(standing()).contains("Detected (Nose)", "Absent (Groin)", "1.9", "7.1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OBR|1||A1|UE\rORC|OC||A1\r", "ORC|CA||A1\rOBR|1||A1|UE\r", "ORC|OC||A1\r"})
+  void aCancellationGoesByItsNumberWhereverItStands(String cancellation) throws Exception {
+    for (String rest :
+        List.of(
+            cancellation,
+            cancellation + HAEMOGLOBIN,
+            cancellation + "ORC|RE||B1\r" + HAEMOGLOBIN,
+            HAEMOGLOBIN + cancellation)) {
+      chat = new PaperChat();
+      post(report(1, "F", "K||6.1||||||F"), headOf(2) + rest);
+
+      assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT);
+      assertThat(standingIn("7N")).noneMatch(it -> it.contains("HB") && it.contains("CANCELLED"));
+    }
+  }
+
+  @Test
+  void sensitivitiesAreHeadedOnlyWithAnOrganismOfTheirOwnCulture() throws Exception {
+    String urine = "OBR|1||U1|UC\rOBX|1|ST|ORG^Organism|1|E. coli||||||F\r";
+    String child = "OBR|2||%s|MIC" + "|".repeat(22) + "ORG&Organism^1|||%s\rOBX|1|ST|AMOX||R\r";
+
+    post(
+        headOf(1)
+            + urine
+            + child.formatted("S1", "^U1")
+            + child.formatted("S2", "^B1")
+            + child.formatted("S3", ""));
+
+    assertThat(standing())
+        .contains(
+            "MIC of E. coli · order S1",
+            "MIC of Organism (group 1, of order B1) · order S2",
+            "MIC of Organism (group 1) · order S3");
+  }
+
+  @Test
+  void aBarThatWasNotEscapedLosesNoWordsAndNoFlag() throws Exception {
+    post(report(1, "F", "BC||Bottle 1 fine|bottle 2 grows|||AA|||F\rNTE|1||Fine | do not act"));
+
+    assertThat(standing()).contains("bottle 2 grows", "CRITICAL", "Note: Fine | do not act");
+    assertThat(chat.saved).allMatch(PaperChat.Sent::urgent);
+  }
+
+  @Test
+  void anIndentedSegmentAfterALineFeedBeginsTheNextPatient() throws Exception {
+    post(report(1, "F", "K||4.1||||||F\n PID|2||H9||Lind^Bo\rPV1|1|I|7N") + HAEMOGLOBIN);
+
+    assertThat(standingIn("7N").getLast()).startsWith("Lind, Bo").contains("HB: 52");
+  }
+
+  private String headOf(int minute) {
+    return report(minute, "F").replaceFirst("OBR.*\r", "");
+  }
+}

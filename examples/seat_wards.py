@@ -28,6 +28,7 @@ import secrets
 import subprocess
 import sys
 import threading
+import unicodedata
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import dropwhile
@@ -45,6 +46,7 @@ TITLE_ROWS = 100
 YES, NO = {"yes", "y", "true", "1", "x"}, {"", "no", "n", "false", "0", "-"}
 NO_WARD = re.compile(r"[-\u2013\u2014?]+|#?n/a|none|tb[acd]", re.IGNORECASE)
 DITTO = re.compile(r"\W+|[-(]?(ditt?o|dto|idem|same|((same )?as |see )?above)[-.)]?|-do-|do\.", re.IGNORECASE)
+LOGIN = re.compile(r"[a-z0-9._@'-]{0,64}")
 OF_SEATS = re.compile(r"(?<![a-z])(ward|login|admin(istrator)?)s?(?![a-z]| phone)")
 
 
@@ -222,6 +224,11 @@ def as_login(text: str) -> str:
     return text.strip().replace("\u2019", "'").lower()
 
 
+def spelling(title: str) -> str:
+    """The same for titles that differ only in case, in how an accent is stored, or in invisible marks."""
+    return "".join(it for it in unicodedata.normalize("NFD", title.casefold()) if unicodedata.category(it) != "Cf")
+
+
 def read_text(file: Path, encoding: str) -> str:
     data = file.read_bytes()
     encoding = next((name for mark, name in BYTE_ORDER_MARKS.items() if data.startswith(mark)), encoding)
@@ -276,6 +283,8 @@ def read_rows(text: str) -> tuple[list[Row], bool]:
             raise csv.Error(f"{line} has {title!r} for a ward. Write its name out")
         if re.search(r"[\x00-\x1f\x7f-\x9f]", title):
             raise csv.Error(f"{line} has a control character in its ward")
+        if not LOGIN.fullmatch(as_login(row["login"])):
+            raise csv.Error(f"{line} has {row['login']!a}, which cannot be a login")
         if admin not in YES | NO:
             print(f"{line} makes no admin, since {admin!r} is neither yes nor no", file=sys.stderr)
         rows.append(Row(line, title, as_login(row["login"]), admin in YES))
@@ -313,10 +322,10 @@ def read_seats(text: str, known: Mapping[str, Ward], empty_ward: str) -> Seats:
             seats[title][login] = admin or seats[title].get(login, False)
     spellings: dict[str, str] = {}
     for title in seats:
-        if (other := spellings.setdefault(title.casefold(), title)) != title:
+        if (other := spellings.setdefault(spelling(title), title)) != title:
             raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
-    founded = {title.casefold(): title for title in known}
-    seats = {title if title in known else founded.get(title.casefold(), title): them for title, them in seats.items()}
+    founded = {spelling(title): title for title in known}
+    seats = {title if title in known else founded.get(spelling(title), title): them for title, them in seats.items()}
     leaving = [
         (title, login)
         for title in seats.keys() & known.keys()
@@ -324,7 +333,7 @@ def read_seats(text: str, known: Mapping[str, Ward], empty_ward: str) -> Seats:
     ]
     for half in (row for row in rows if not (row.title and row.login)):
         for title, login in leaving:
-            if (half.title.casefold(), half.login) in ((title.casefold(), ""), ("", login)):
+            if (spelling(half.title), half.login) in ((spelling(title), ""), ("", login)):
                 raise csv.Error(f"{half.line} is half empty. Delete it if {login} is to leave {title}, or fill it in")
     check_empty_wards(rows, is_by_ward)
     return seats

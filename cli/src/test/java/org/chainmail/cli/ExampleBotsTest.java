@@ -377,6 +377,27 @@ class ExampleBotsTest {
   }
 
   @Test
+  void seatingChangesNothingIfACellCannotBeALogin() throws IOException {
+    Files.writeString(folder.resolve("staff"), "login,ward\nben,Ward 7\ncleo\u200b,Ward 7\n");
+
+    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
+
+    assertThat(bot.exitsWith(1).err()).contains("Nothing was changed", "line 3");
+  }
+
+  @Test
+  void seatingKnowsAWardWhoseAccentIsStoredOtherwise() throws IOException {
+    Files.writeString(folder.resolve("staff"), "login,ward\ncleo,Pa\u0308diatrie\u200b\n");
+    Files.writeString(
+        folder.resolve("state"),
+        "{'Pädiatrie':{'founding':'f','conversation':'ward','listed':[]}}".replace('\'', '"'));
+
+    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
+
+    assertThat(next("status").get("conversation").asText()).isEqualTo("ward");
+  }
+
+  @Test
   void seatingGoesOnPastARemovalThatHasNoOutcome() throws IOException {
     Files.writeString(folder.resolve("staff"), "login,ward\ncleo,Ward 7\n");
     Files.writeString(

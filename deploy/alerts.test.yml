@@ -77,6 +77,19 @@ tests:
             exp_annotations: {summary: n1 refuses writes for lack of space. Its log says whose.}
       - {eval_time: 15m, alertname: ChainmailWritesRefused}
 
+  - name: one dial by a program that is too old is told
+    interval: 1m
+    input_series:
+      - {series: 'chainmail_programs_shut_out_total{instance="n1"}', values: 0+0x4 1+0x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ChainmailProgramShutOut}
+      - eval_time: 6m
+        alertname: ChainmailProgramShutOut
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: page}
+            exp_annotations:
+              summary: A bot or another program is too old for the feature level, and receives nothing. The log of n1 says whose.
+
   - name: a phone that is never given up, and never woken, is a failure
     interval: 1m
     input_series:

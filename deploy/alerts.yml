@@ -106,6 +106,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of space. Its log says whose."
+      - alert: ChainmailProgramShutOut
+        expr: increase(chainmail_programs_shut_out_total[30m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A bot or another program is too old for the feature level, and receives nothing. The log of {{ $labels.instance }} says whose.
       - alert: ChainmailPushesFailing
         expr: sum without (result) (increase(chainmail_web_pushes_total{result=~"refused|given_up"}[15m])) > 0 or increase(chainmail_web_pushes_overdue_total[15m]) > 0
         labels: {severity: page}

@@ -12,3 +12,8 @@
 A node cannot tell a bot from the app, so both count. A browser, whose frames are sealed, does not. `RaisingTheLevelIT` shows the refusal with the real 0.4.0.
 
 **Left.** A bot that is offline at the rise, or is started after it.
+
+## The operator is now told
+
+A node counts each dial by a program that is below the level, and names its user in the log once an hour. `ChainmailProgramShutOut` fires on that. The bot of 0.4.0 itself stays silent, since that code is released.
+`RaisingTheLevelIT` shows that `pipe` and `read --follow` of 0.5.0 end at level 3 and say why, and that the log has the user. `alerts.test.yml` has the alert.

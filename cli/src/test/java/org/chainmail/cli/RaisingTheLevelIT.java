@@ -71,6 +71,7 @@ class RaisingTheLevelIT {
     raise("--shut-out=1").succeeds();
     assertThat(next.status().at("/levels/active").asText()).isEqualTo(LEVEL);
 
+    anOldBotSaysWhyItEndsAndTheOperatorIsTold();
     anOldDeviceIsToldToUpdateAndLosesNothing();
     theLastReleaseRefusesEveryFolder();
     anOldDiskGetsNoLinkUntilItsNodeIsUpgraded(disk, oldDisk);
@@ -102,6 +103,17 @@ class RaisingTheLevelIT {
         .atMost(Typed.PATIENCE)
         .until(() -> !next.status().findValuesAsText("up").contains("true"));
     next.onCluster("up", "--detach", "--no-demo").succeeds();
+  }
+
+  private void anOldBotSaysWhyItEndsAndTheOperatorIsTold() throws IOException {
+    for (String[] bot : List.of(new String[] {"pipe"}, new String[] {"read", chat, "--follow"})) {
+      assertThat(last.as("bob", bot).exitsWith(Exit.ERROR).err()).contains("too old for the hospital");
+    }
+    StringBuilder logs = new StringBuilder();
+    for (String node : List.of("n1", "n2", "n3")) {
+      logs.append(Files.readString(next.dir().resolve(node).resolve("log")));
+    }
+    assertThat(logs).contains("A program of bob is too old");
   }
 
   private void anOldDeviceIsToldToUpdateAndLosesNothing() {

@@ -74,6 +74,7 @@ public final class Gateway implements Gate {
   private final Map<Integer, ShardRoute> routes = new ConcurrentHashMap<>();
 
   private final Counter admitted;
+  private final ShutOutPrograms shutOut;
 
   /** By device. Its sessions hold each one, and a session in debt is held by its timer. */
   private final LoadingCache<Hash, Allowance> allowances;
@@ -114,6 +115,7 @@ public final class Gateway implements Gate {
             cluster, screening, mirror, revocations, this::route, scheduler::spawn, meters, files);
 
     admitted = meters.counter("chainmail.admissions");
+    shutOut = new ShutOutPrograms(meters);
     meters.gauge("chainmail.connections", sessions, Sessions::count);
     mirror.directory().activeLevel().beforeRise(this::beforeRise);
     mirror.onCertified(this::tellOfNewDevice);
@@ -173,6 +175,9 @@ public final class Gateway implements Gate {
     @Override
     public void onIntroduced(Session session, Level supported) {
       mirror.noteSupport(session.peer(), supported);
+      if (session.isProgram() && supported.isBelow(activeLevel().get())) {
+        shutOut.onDial(session.peer());
+      }
       if (session.isOldProgram()) {
         mirror.noteOldProgram(session.peer(), true);
       }

@@ -168,7 +168,12 @@ final class Session implements FrameHandler {
 
   /** A bot of 0.4.0 does not say that it is shut out, as its page does. */
   boolean isOldProgram() {
-    return Level.ONE.equals(supported) && !connection.isSealed();
+    return Level.ONE.equals(supported) && isProgram();
+  }
+
+  /** A browser's frames are sealed. */
+  boolean isProgram() {
+    return !connection.isSealed();
   }
 
   /** A device that could misread what is written at a level must be sent none of it. */

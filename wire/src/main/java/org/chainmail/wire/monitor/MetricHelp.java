@@ -34,6 +34,7 @@ final class MetricHelp implements MeterFilter {
           entry("reads", "Requests for entries that the leaders here have answered"),
           entry("repeats", "Sends that came again after they had been saved"),
           entry("replicas.damaged", "Replicas that were set aside as damaged, to be rebuilt"),
+          entry("programs.shut.out", "Dials by programs that are too old for the feature level"),
           entry("requests.turned.away", "Devices' requests that were turned away as busy"),
           entry("revocation.head.age", "Time since the authority dated the revocation list"),
           entry("snapshots.fetched", "Snapshots that replicas here have fetched to catch up"),

@@ -245,6 +245,7 @@ final class LivenessRules {
           inFlightAhead(ledger, sending)
               .anyMatch(s -> cancelled.contains(s.send()) || hasExpired(ledger, s, refused.at()));
       case "POSITION_TAKEN" -> sending.strict() && wasOvertaken(ledger, sending, refused.at());
+      case "CORRECTED_SINCE" -> new Versions(ledger, sending).changedUnseen(refused.at());
       case "SUPERSEDED" -> ledger.mayBeCopied(sending.device(), sending.at(), refused.at());
       case "NOT_A_MEMBER" -> wasOut(ledger, sending, refused.at());
       case "RESTORED" -> ledger.hasRivalSuccessors(sending.conversation());

@@ -53,6 +53,14 @@ public sealed interface Observation {
       boolean strict)
       implements Observation {}
 
+  /**
+   * A send that may name a patient, or be a version of another.
+   *
+   * @param corrects the send of the version that its author picked, or "" for a first version
+   */
+  record Revising(long at, String send, String corrects, boolean namesPatient, boolean withdraws)
+      implements Observation {}
+
   /** The library has the send on disk, and so owes it an outcome through any crash. */
   record Queued(long at, String send) implements Observation {}
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.chaos.devices.Texts;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
@@ -65,7 +66,7 @@ final class Revisions {
       // The checker knows each message by its words, which readers are never shown.
       Content withdrawal = Content.withdrawing(original.get());
       withdrawn.put(device.user(), firstVersionOf(original.get()));
-      actions.send(
+      String send = actions.send(
           device,
           core,
           summary,
@@ -79,9 +80,10 @@ final class Revisions {
                   withdrawal.file(),
                   withdrawal.version(),
                   withdrawal.extensions()));
+      record(send, original, false, true);
       return;
     }
-    actions.send(
+    String send = actions.send(
         device,
         core,
         summary,
@@ -98,6 +100,14 @@ final class Revisions {
           // A file that it kept might have been erased.
           return original.map(it -> content.correcting(it).withoutFile()).orElse(content);
         });
+    record(send, original, tags, false);
+  }
+
+  private void record(
+      String send, Optional<Message> original, boolean namesPatient, boolean withdraws) {
+    String corrects =
+        original.flatMap(Message::letter).flatMap(it -> Texts.nameOf(it.id())).orElse("");
+    world.record(new Observation.Revising(world.millis(), send, corrects, namesPatient, withdraws));
   }
 
   private void requireCautions(

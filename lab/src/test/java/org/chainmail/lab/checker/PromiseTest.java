@@ -363,6 +363,34 @@ class PromiseTest {
   }
 
   @Test
+  void aCorrectionIsRefusedOnlyForAnUnseenWithdrawalOrPatient() {
+    Sending blind = sending(41, "ann-1", "again", 1, false);
+    Observation correction = new Observation.Revising(41, "again", "give", false, false);
+    Observation plain = new Observation.Revising(20, "stop", "give", false, false);
+    Observation tagged = new Observation.Revising(20, "stop", "give", true, false);
+    Observation withdrawal = new Observation.Revising(20, "stop", "give", false, true);
+    events.addAll(List.of(plain, blind, correction, new Refused(42, "again", "CORRECTED_SINCE")));
+    assertBroken(Promise.SETTLES);
+    replace(plain, tagged);
+    assertBroken();
+    events.addFirst(new Observation.Revising(10, "give", "", true, false));
+    assertBroken(Promise.SETTLES);
+    replace(tagged, withdrawal);
+    assertBroken();
+
+    for (Observation other :
+        List.of(
+            new Observation.Revising(41, "again", "why", false, false),
+            new Observation.Revising(41, "again", "give", false, true))) {
+      replace(correction, other);
+      assertBroken(Promise.SETTLES);
+      replace(other, correction);
+    }
+    replace(blind, sending(41, "ann-1", "again", 2, false));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
   void someoneWhoIsBackOrStillInIsNotRefusedAsNoMember() {
     events.add(sending(26, "cy-1", "too early", 2, false));
     events.add(new Refused(27, "too early", "NOT_A_MEMBER"));

@@ -40,7 +40,15 @@ The likely cause is that describing such a conversation, as after any change of 
 ## Idle devices that still look up a role
 
 Seed 5500173 never falls idle. A reader's first statement of someone else's call goes through `Summaries.of`, which has `KnownDecrees` refresh the role, and readers' turns spread those lookups over minutes. It is no loop: 18 devices asked one to three times each.
-With that refresh left out in `OpenCalls.due`, for others' calls to a role whose rota is known, the seed passed. That change has yet to be made.
+With that refresh left out in `OpenCalls.due`, for others' calls to a role whose rota is known, the seed passed. That change is now made, and 5500173 and 12001872 pass (`WhoIsCalledTest.aReaderStatesACallOnARoleWithoutLookingItUp`).
+
+13002740 looked alike, and still failed. Four devices watched a call on a role for which they were given no rota, and `Escalations` asked again every few seconds, as it would have for 12 hours.
+It now waits for as long again as the call is old, up to 5 minutes, or until the rota comes (`aDeviceThatIsGivenNoRotaAsksForItEverLessOften`).
+
+## A rule for `CORRECTED_SINCE`
+
+The record now says what each correction corrects, and whether it names a patient or withdraws. The refusal has cause only if, among the versions that had landed, the one that stood was a withdrawal or had another patient than its author's device could know (`Versions`, `PromiseTest`).
+The first rule went by the order of landing, and failed 13002582, whose refusal was right: versions count in their order of writing. That seed and 12001461 pass, but the second may have been redrawn.
 
 ## Seeds from 13000000
 

@@ -6,6 +6,15 @@
 
 **Fix.** `teamcall` and `pipe` wait only for a connection. `send` waits briefly, in case the name is also a title.
 
-**Left.** A user's first call to a role, from a process that has never caught up, still waits: their one conversation with it may lie in that shard.
-
 **Test.** `CallsInAnOutageIT`.
+
+## A first call
+
+A device that had never caught up still waited, since its user's one conversation with the role might lie in that shard. It now waits only for the shards that list their conversations within 5 s, and founds in one of those.
+An urgent `send` no longer waits to see whether a role's name is also a title there.
+
+**Wrong guess.** That it was enough not to wait. The founding then went to the very shard that was down.
+
+**Cost.** A user can end up with two conversations with a role. Both call it.
+
+**Test.** `WhoIsCalledTest.aFirstCallToARoleDoesNotWaitForAShardThatIsDown`, which failed first.

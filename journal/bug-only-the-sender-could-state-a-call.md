@@ -23,3 +23,7 @@ A device with no key says only whom it added, and where. The authority adds them
 After the notes are lost, a reader who is [behind](bug-woken-laptop-reopens-a-call.md) can have someone called needlessly, until they open the page. A lying reader who is first to state a lost call can give it a wrong age or role, and so spoil the others' statements until the sender returns.
 
 **Tests.** `WhoIsCalledTest`, above all the seeded `theSameHoldsWhileTheSenderIsOffline`, and `PagingTest.aReaderCanOpenACallAndAddToItButCanSpareNobodyNorSpeakForItsAuthor`.
+
+**Left.** With no member's device online, nothing opens a call that the authority never heard of or has lost. Two tests in `WhoIsCalledTest` are expected to fail.
+The nodes cannot repeat it from their logs: urgency is inside the ciphertext, and so are the answers. To call for every message would page whole wards for nothing.
+It takes a new format, which was not built: the sender would add to its append the statement, sealed to the authority and padded on every message, and nodes would hand on the last shift's to an authority that asks. Answers would need the same.

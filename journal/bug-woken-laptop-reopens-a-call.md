@@ -10,6 +10,12 @@
 
 **Cost.** One more note for each urgent message, up to 100,000.
 
-**Left.** If the notes are lost too, such a laptop still has people called until they open the page. That is from reading: two tries at showing it in the simulator did not.
-
 **Test.** `PagingTest.aReaderWhoIsBehindCannotOpenAnEndedCallAfterARestart`.
+
+## If the notes are lost too
+
+The laptop still had people called. It counted as caught up for as long as it took its dead connection for a live one. Two earlier tries at showing that in the simulator had failed. It takes a frozen process whose relay stays silent.
+
+A device now restates a call only if it has heard from the relay in the last 10 s, and has not just woken. That can put a restatement off by 15 s.
+
+**Test.** `WhoIsCalledTest.aReaderWhoSleptThroughTheAnswersHasNobodyCalledOnceTheNotesAreLost`, which failed first.

@@ -37,7 +37,13 @@ final class ConversationFinder {
     LOOK,
     WRITE,
     /** A message that cites no other. Only that starts a conversation with a role. */
-    SEND_AFRESH
+    SEND_AFRESH,
+    /** Such a message that is urgent. */
+    CALL;
+
+    boolean isAfresh() {
+      return this == SEND_AFRESH || this == CALL;
+    }
   }
 
   private final DeviceAction action;
@@ -66,7 +72,7 @@ final class ConversationFinder {
 
   Conversation toSendAfreshTo(String name, boolean urgent)
       throws InterruptedException, ExecutionException {
-    Conversation found = find(name, Use.SEND_AFRESH);
+    Conversation found = find(name, urgent ? Use.CALL : Use.SEND_AFRESH);
     if (urgent && isTitleOf(found, name) && device.isOnline()) {
       // It may be the user's first call to a role of that name, which then needs an id to offer.
       CompletableFuture<Optional<Duty>> role =
@@ -182,10 +188,14 @@ final class ConversationFinder {
     }
     // The one that is meant may be a conversation that this device has yet to hear of.
     boolean caughtUp = true;
-    if (known.isEmpty() && use == Use.SEND_AFRESH && hasCalled(name)) {
+    if (known.isEmpty() && use.isAfresh() && (hasCalled(name) || use == Use.CALL)) {
       // A call must not wait for a shard that it has nothing to do with.
       action.awaitConnectionOr(device, "Nothing was done.");
       caughtUp = DeviceAction.finishes(device.catchUp(), Comparators.min(action.patience, BRIEFLY));
+      if (!caughtUp && !hasCalled(name) && roleNamed(name).isEmpty()) {
+        action.await(device.catchUp());
+        caughtUp = true;
+      }
     } else if (known.isEmpty() || (writes && known.size() == 1)) {
       action.await(device.catchUp());
     } else {
@@ -193,11 +203,11 @@ final class ConversationFinder {
     }
     Optional<Duty> role =
         isUnclaimed(name) && device.isOnline() ? roleNamed(name) : Optional.empty();
-    if (role.isPresent() && use == Use.SEND_AFRESH) {
+    if (role.isPresent() && use.isAfresh()) {
       return action.await(device.onCall().writeTo(role.get().role()));
     }
     List<Summary> candidates = new ArrayList<>(matching(name));
-    if (use != Use.SEND_AFRESH && isUnclaimed(name)) {
+    if (!use.isAfresh() && isUnclaimed(name)) {
       withRole(name, role).stream()
           .filter(it -> candidates.stream().noneMatch(other -> other.id().equals(it.id())))
           .forEach(candidates::add);

@@ -267,13 +267,15 @@ final class OpenCalls implements Wakes.Statements {
         needless.add(watched);
       } else if (watched.waitMillis(now) > 0) {
         task.in(watched.waitMillis(now));
-      } else if (!watched.pressing && !parts.readiness.isCaughtUp()) {
+      } else if (!watched.pressing && !parts.readiness.isUpToDate()) {
         task.in(GATHERING_MILLIS); // It may have been answered meanwhile.
       } else if (!watched.own && !watched.pressing && !hasTurnAt(watched)) {
         passed.put(watched, rested(watched));
         task.in(rested(watched).waitMillis(now));
       } else if (beingStated.size() < MOST_AT_ONCE && bytes < MOST_BYTES_AT_ONCE) {
-        Wake statement = state(watched);
+        // The authority knows who holds a role, so a reader need not look that up for it.
+        Wake statement =
+            watched.own ? state(watched) : parts.decrees.asLastHeard(() -> state(watched));
         all.mergeFrom(statement);
         bytes += statement.getSerializedSize();
         if (!beingStated.containsKey(watched.place)) {

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.client.NewConversation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -31,6 +32,29 @@ class SetbacksTest {
   private final TestDevice doctor = ward.enrol("doctor");
   private final TestDevice nurse = ward.enrol("nurse");
   private final ConversationId id = ward.found(doctor, nurse);
+
+  @Test
+  void aNoticeNamesAChatThatHasNoTitleByItsColleague() {
+    SendId founding = doctor.call(DeviceCore::newSendId);
+    NewConversation draft = NewConversation.ofAdmins("", List.of(nurse.user()));
+    doctor.step(() -> doctor.core.found(draft, founding, SendWatcher.NONE));
+    ward.settle();
+    ConversationId chat = ((Outcome.Saved) doctor.outcomes.get(founding)).receipt().conversation();
+    doctor.cutOff();
+    SendId removal = doctor.call(DeviceCore::newSendId);
+    doctor.step(
+        () ->
+            doctor
+                .core
+                .conversation(chat)
+                .changeMembers(List.of(nurse.user()), List.of(), removal, SendWatcher.NONE));
+
+    ward.pass(Duration.ofMinutes(3));
+
+    assertThat(doctor.call(DeviceCore::notices))
+        .singleElement()
+        .matches(it -> it.text().startsWith("In your chat with nurse, your change"));
+  }
 
   @Test
   void aRemovalThatExpiresIsListedAndLeavesANotice() {

@@ -1,5 +1,7 @@
 package org.chainmail.device.conversation;
 
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -54,15 +56,17 @@ public record Founder(
   public void found(Founding founding, SendId send, SendWatcher watcher) {
     // Rival successors must meet in one shard, which then takes only the first.
     Optional<Hash> rivalry = founding.draft().predecessor().map(it -> it.conversation().founding());
-    found(founding, rivalry, send, watcher, _ -> {});
+    found(founding, () -> shardFor(rivalry), send, watcher, _ -> {});
   }
 
   /** It lands only if no other has for the same two parties, whose foundings meet in one shard. */
   void foundSole(NewConversation conversation, SoleFoundings.Claim claim, SendWatcher watcher) {
     List<UserId> parties = Stream.of(self.subject(), claim.other()).sorted().toList();
+    Optional<Hash> rivalry =
+        Optional.of(Hash.digest(new Encoder().list(parties, UserId::write).toBytes()));
     found(
         Founding.of(conversation, self, steps.secrets()),
-        Optional.of(Hash.digest(new Encoder().list(parties, UserId::write).toBytes())),
+        () -> claim.other().isRole() ? unlessDown(shardFor(rivalry)) : shardFor(rivalry),
         SendId.random(steps.secrets()),
         watcher,
         id -> SoleFoundings.put(id, claim, conversations.get(id).state.store()));
@@ -70,11 +74,11 @@ public record Founder(
 
   private void found(
       Founding founding,
-      Optional<Hash> rivalry,
+      Supplier<OptionalInt> shard,
       SendId send,
       SendWatcher watcher,
       Consumer<ConversationId> onQueued) {
-    Runnable queue = () -> queue(founding, rivalry, send, watcher).ifPresent(onQueued);
+    Runnable queue = () -> queue(founding, shard.get(), send, watcher).ifPresent(onQueued);
     Runnable fetchAndQueue = () -> onceNoneIsOnlyArchived(founding, queue);
     readiness.whenClusterKnown(
         () -> {
@@ -104,12 +108,25 @@ public record Founder(
     }
   }
 
+  private OptionalInt shardFor(Optional<Hash> rivalry) {
+    return rivalry.isPresent()
+        ? nodes.pickShard(count -> Math.floorMod(rivalry.get().a(), count))
+        : nodes.pickAdvisedShard(count -> steps.chance().nextInt(count));
+  }
+
+  /** A call had better start a second conversation with its role than wait. */
+  private OptionalInt unlessDown(OptionalInt usual) {
+    OptionalInt live =
+        IntStream.range(0, nodes.shards())
+            .filter(it -> !nodes.isClosed(it) && !readiness.seemsDown(it))
+            .findFirst();
+    return usual.isPresent() && readiness.seemsDown(usual.getAsInt()) && live.isPresent()
+        ? live
+        : usual;
+  }
+
   private Optional<ConversationId> queue(
-      Founding founding, Optional<Hash> rivalry, SendId send, SendWatcher watcher) {
-    OptionalInt shard =
-        rivalry.isPresent()
-            ? nodes.pickShard(count -> Math.floorMod(rivalry.get().a(), count))
-            : nodes.pickAdvisedShard(count -> steps.chance().nextInt(count));
+      Founding founding, OptionalInt shard, SendId send, SendWatcher watcher) {
     if (shard.isEmpty()) {
       String why = "the relay takes no new conversations until its operator adds shards";
       steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));

@@ -18,6 +18,12 @@ public final class Readiness {
   /** Long enough to take in what waited on its connection while it slept. */
   private static final long WAKING_MILLIS = 15_000;
 
+  /** A node that has nothing to push speaks twice in this time. */
+  private static final long LONGEST_SILENCE_MILLIS = 10_000;
+
+  /** A shard that has not listed its conversations so long after connecting is taken to be down. */
+  private static final long LISTING_MILLIS = 5000;
+
   private final Steps steps;
   private final Listeners listeners;
   private final RelayConnection relay;
@@ -29,6 +35,8 @@ public final class Readiness {
   private final List<Runnable> awaitingDial = new ArrayList<>(0);
   private final List<Runnable> awaitingCatchUp = new ArrayList<>(0);
   private final List<Runnable> awaitingOthersServed = new ArrayList<>(0);
+  private final List<Runnable> awaitingLiveShards = new ArrayList<>(0);
+  private long connectedAtMillis;
   private boolean catchingUp;
   private boolean hasCaughtUp;
   private long steppedAtWallMillis;
@@ -78,6 +86,28 @@ public final class Readiness {
     awaitingCatchUp.add(then);
   }
 
+  /** For what must not wait for a shard that is down. */
+  public void whenLiveShardsAreCaughtUp(Runnable then) {
+    conversations.stream().forEach(each -> each.gap.tryAfresh());
+    awaitingLiveShards.add(then);
+    steps.task(() -> {}).in(LISTING_MILLIS); // It is checked at the end of a step.
+  }
+
+  boolean seemsDown(int shard) {
+    return hasHadTimeToList() && !sync.isSynced(shard);
+  }
+
+  private boolean hasHadTimeToList() {
+    return relay.isOnline() && steps.nowMillis() - connectedAtMillis >= LISTING_MILLIS;
+  }
+
+  private boolean areLiveShardsCaughtUp() {
+    return hasHadTimeToList()
+        && firstFetch.waiting() == 0
+        && conversations.stream()
+            .noneMatch(it -> it.isCatchingUp() && sync.isSynced(it.state.id().shard()));
+  }
+
   public void whenOthersAreServed(Runnable then) {
     awaitingOthersServed.add(then);
   }
@@ -92,6 +122,11 @@ public final class Readiness {
     return relay.isOnline() && hasCaughtUp && !catchingUp;
   }
 
+  /** Whether it is caught up, by a connection that has not died unnoticed, as in its sleep. */
+  public boolean isUpToDate() {
+    return isCaughtUp() && isListening() && relay.silentMillis() < LONGEST_SILENCE_MILLIS;
+  }
+
   /** Whether what the relay pushes now was saved just now, and not while the device was away. */
   public boolean isListening() {
     return !catchingUp && !hasSlept() && steps.nowMillis() >= awakeAtMillis;
@@ -104,12 +139,14 @@ public final class Readiness {
 
   public boolean isWaiting() {
     return !awaitingCatchUp.isEmpty()
+        || !awaitingLiveShards.isEmpty()
         || !awaitingCluster.isEmpty()
         || (catchingUp && relay.isOnline());
   }
 
   public void onConnected() {
     catchingUp = true;
+    connectedAtMillis = steps.nowMillis();
     release(awaitingCluster);
   }
 
@@ -132,6 +169,9 @@ public final class Readiness {
       catchingUp = false;
       hasCaughtUp = true;
       release(awaitingCatchUp);
+    }
+    if (!awaitingLiveShards.isEmpty() && (hasCaughtUp || areLiveShardsCaughtUp())) {
+      release(awaitingLiveShards);
     }
     if (!awaitingOthersServed.isEmpty()) {
       conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::hurryChores));

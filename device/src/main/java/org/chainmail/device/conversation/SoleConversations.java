@@ -45,15 +45,23 @@ public record SoleConversations(
       String otherwise) {}
 
   public void open(Wanted wanted, Callback<ConversationId> result) {
-    Optional<ConversationId> known = wanted.known.get();
-    if (known.isPresent()) {
-      result.accept(known.get());
-    } else if (readiness.hasCaughtUp()) {
-      new Attempt(this, wanted, result, 1).found(Optional.empty());
+    if (readiness.hasCaughtUp() || wanted.known.get().isPresent()) {
+      openNow(wanted, result);
+    } else if (wanted.other.isRole()) {
+      // A second conversation with a role calls as well as the first, and a call cannot wait.
+      readiness.whenLiveShardsAreCaughtUp(() -> openNow(wanted, result));
     } else {
       // It may lie in any shard, if it is older than the last that were added.
-      readiness.whenCaughtUp(() -> open(wanted, result));
+      readiness.whenCaughtUp(() -> openNow(wanted, result));
     }
+  }
+
+  private void openNow(Wanted wanted, Callback<ConversationId> result) {
+    wanted
+        .known
+        .get()
+        .ifPresentOrElse(
+            result::accept, () -> new Attempt(this, wanted, result, 1).found(Optional.empty()));
   }
 
   private static final class Attempt implements SendWatcher {

@@ -1,5 +1,6 @@
 package org.chainmail.device.directory;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class KnownDecrees {
   private final Map<UserId, Long> answeredAtMillis = new TreeMap<>();
   private final Set<UserId> asking = new TreeSet<>();
   private Optional<RecordsPolicy> policy = Optional.empty();
+  private boolean goesByLastHeard;
   private Runnable onLost = () -> {};
 
   public KnownDecrees(
@@ -147,10 +149,21 @@ public final class KnownDecrees {
     return rota(role).isEmpty() && refresh(role);
   }
 
+  /** Runs work that has no role refreshed whose rota is known. */
+  public <T> T asLastHeard(Supplier<T> work) {
+    goesByLastHeard = true;
+    try {
+      return work.get();
+    } finally {
+      goesByLastHeard = false;
+    }
+  }
+
   /** Asks the relay unless it has lately answered. True while the answer is on its way. */
   public boolean refresh(UserId role) {
     Long answered = answeredAtMillis.get(role);
     if ((answered == null || steps.nowMillis() - answered > DUTY_FRESH_MILLIS)
+        && !(goesByLastHeard && rota(role).isPresent())
         && asking.add(role)) {
       requests.ask(
           Requests.NO_SHARD,

@@ -79,6 +79,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   private final Connector<RelayFrame> connector;
   private final Liveness liveness = new Liveness();
   private final SpareKeeper spares;
+  private long heardAtWallMillis;
 
   /** Ends a switch, at a random time, so that a lost node's devices do not all sync at once. */
   private final Task settling;
@@ -120,6 +121,11 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
   public boolean isOnline() {
     return connector.isOnline();
+  }
+
+  /** By the wall clock, which goes on while a device sleeps. */
+  public long silentMillis() {
+    return Math.abs(steps.wallMillis() - heardAtWallMillis);
   }
 
   public boolean isUnreachable() {
@@ -357,6 +363,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public void onFrame(RelayFrame frame) {
     long now = steps.nowMillis();
     seamlessUntilMillis = now + SEAMLESS_MILLIS;
+    heardAtWallMillis = steps.wallMillis();
     if (frame.hasReceiving()) {
       onPartOfFrame();
       return;

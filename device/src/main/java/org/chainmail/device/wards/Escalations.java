@@ -35,6 +35,7 @@ public final class Escalations {
   private static final String NOTE = "escalations";
   private static final long OTHERS_LATER_MILLIS = 5000;
   private static final long RETRY_MILLIS = 2000;
+  private static final long LONGEST_RETRY_MILLIS = 300_000;
 
   /** A new device gets a whole history at once, and only its end can hold an open call. */
   private static final long OLD_LOOKING_ENTRIES = 256;
@@ -120,13 +121,16 @@ public final class Escalations {
     if (!conversation.state.isMember() || summary.isOnlyKeeper(self)) {
       return true;
     }
-    long left =
-        duty == null
-            ? RETRY_MILLIS
-            : dueMillis(startOf(watched, conversation), duty, self) - clock.now().hospitalMillis();
+    long now = clock.now().hospitalMillis();
+    if (duty == null) {
+      // Each look asks for the rota, and there may be none.
+      task.in(Math.clamp(now - watched.atMillis, RETRY_MILLIS, LONGEST_RETRY_MILLIS));
+      return false;
+    }
+    long left = dueMillis(startOf(watched, conversation), duty, self) - now;
     Message message = left > 0 ? null : messageOf(watched, conversation).orElse(null);
     // Until it has caught up, the device cannot know that nobody has answered.
-    if (duty == null || message == null || isLocked(message) || !isCurrent(watched.conversation)) {
+    if (message == null || isLocked(message) || !isCurrent(watched.conversation)) {
       task.in(left > 0 ? Math.min(left, OTHERS_LATER_MILLIS) : RETRY_MILLIS);
       return false;
     }

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.liar.Lie;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -469,6 +470,108 @@ class WhoIsCalledTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(5));
 
     assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while no member is online")
+  void aCallOutlastsTheLossOfTheAuthoritysNotesThoughNoMemberIsOnline() {
+    call(ward, Content.of("Bed 4").asUrgent());
+    suspend(sister, doctor, nurse);
+
+    paging.loseOpenCalls();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {35, 70})
+  void aReaderWhoSleptThroughTheAnswersHasNobodyCalledOnceTheNotesAreLost(int seconds) {
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    acknowledge(nurse, call);
+    nurse.setLie(ServerRole.RELAY, _ -> List.of());
+    Runnable wake = nurse.machine().process().freeze();
+    acknowledge(doctor, call);
+    world.runFor(Duration.ofSeconds(seconds));
+    suspend(sister, doctor);
+    paging.loseOpenCalls();
+    paging.woken.clear();
+
+    wake.run();
+
+    assertThat(calledSoon()).isEmpty();
+    assertThat(paging.woken).isEmpty();
+  }
+
+  @Test
+  void aReaderStatesACallOnARoleWithoutLookingItUp() {
+    suspend(nurse, locum);
+    call(thread, Content.of("Bed 4").asUrgent());
+    suspend(sister);
+    world.runFor(Duration.ofMinutes(30));
+    doctor.machine().kill();
+    doctor.start();
+    settle();
+    paging.loseOpenCalls();
+    int before = doctor.requests();
+
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(paging.calling(doctor.user())).hasSize(1);
+    assertThat(doctor.questionsSince(before)).allMatch(it -> it.users().isEmpty());
+  }
+
+  @Test
+  void aDeviceThatIsGivenNoRotaAsksForItEverLessOften() {
+    call(thread, Content.of("Bed 4").asUrgent());
+    doctor.run(_ -> doctor.rewriteNote("decrees", new byte[0]));
+    settle();
+    doctor.machine().kill();
+    doctor.lieOnSparesToo();
+    List.of(ServerRole.WITNESS, ServerRole.AUTHORITY)
+        .forEach(it -> doctor.setLie(it, _ -> List.of()));
+    doctor.setLie(
+        ServerRole.RELAY,
+        bytes -> {
+          var frame = Lie.parse(bytes).toBuilder();
+          if (frame.hasDirectory()) {
+            frame.getDirectoryBuilder().clearDuties();
+          }
+          return List.of(frame.build().toByteArray());
+        });
+    doctor.start();
+    world.runFor(Duration.ofMinutes(5));
+    int before = doctor.requests();
+
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(doctor.questionsSince(before))
+        .filteredOn(it -> it.users().contains(ROLE.name()))
+        .hasSizeBetween(1, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFirstCallToARoleDoesNotWaitForAShardThatIsDown(int down) {
+    suspend(doctor, nurse, locum);
+    SimulatedDevice porter = enrol("porter");
+    settle();
+    porter.machine().kill();
+    porter.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Lie.parse(bytes).hasHeads() && Lie.parse(bytes).getHeads().getShard() == down
+                ? List.of()
+                : List.of(bytes));
+    porter.start();
+
+    porter.run(
+        it ->
+            it.teamCalls().start(it.newSendId(), Map.of(ROLE, "Cardiology"), Content.of("Arrest")));
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(now(porter, DeviceCore::isCaughtUp)).isFalse();
+    assertThat(paging.calling(doctor.user())).hasSize(1);
   }
 
   /** Leaves the sister's device stopped, with a saved call of which the authority knows nothing. */

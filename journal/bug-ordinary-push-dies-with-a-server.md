@@ -19,3 +19,7 @@ A successor cannot tell an acknowledgement from a message, so one can then wake 
 An independent check by a model also found that nodes list three hosts in different orders. A successor can then ask another host, which pushes again. Sorting the list is untried.
 
 **Tests.** `QuietPhonesTest.anOrdinaryPushOutlastsTheNodeThatHadYetToAskForIt`, and `RingerTest`.
+
+**What the logs allow,** from reading, with no attempt made. An entry has an ordinal but no time, and a restarted node no longer knows who was watching. So to go through a log's tail would push to everyone in a quiet shard for last week's messages.
+Each node could store, every few seconds, the time and each shard's ordinal through which a host has taken all. After a start it would owe a push for every chain past that, with that age. That needs no new message.
+To store only the owed phones would leave the last half second, which is all that is lost while the authority is up.

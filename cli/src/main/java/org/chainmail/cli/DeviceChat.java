@@ -1,21 +1,16 @@
 package org.chainmail.cli;
 
 import com.google.common.primitives.Longs;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.chainmail.client.Summary;
-import org.chainmail.protocol.Hash;
-import org.chainmail.client.content.Patient;
-import org.chainmail.client.content.Place;
-import org.chainmail.client.content.Condition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.chainmail.cli.hl7.Chat;
 import org.chainmail.cli.hl7.Rejection;
 import org.chainmail.client.Conversation;
@@ -26,10 +21,15 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Audience;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 
 /**
  * Gives the HL7 listener a device's conversations and notes. No call waits for longer than the
@@ -208,13 +208,11 @@ record DeviceChat(Device device, Duration patience) implements Chat {
     return await(device.outcome(send));
   }
 
-  private Message messageAt(Place place, Predicate<Hash> isMeant) throws Rejection, InterruptedException {
+  private Message messageAt(Place place, Predicate<Hash> isMeant)
+      throws Rejection, InterruptedException {
     Conversation part = device.conversation(place.part());
     return Item.messagesIn(await(part.from(place.index(), 1))).stream()
-        .filter(
-            it ->
-                isMeant.test(it.hash())
-                    && it.legibility() != Message.Legibility.AWAITING_KEY)
+        .filter(it -> isMeant.test(it.hash()) && it.legibility() != Message.Legibility.AWAITING_KEY)
         .findAny()
         .orElseThrow(
             () ->
@@ -239,7 +237,8 @@ record DeviceChat(Device device, Duration patience) implements Chat {
     return await(work, patience);
   }
 
-  private static <T> T await(CompletableFuture<T> work, Duration limit) throws Rejection, InterruptedException {
+  private static <T> T await(CompletableFuture<T> work, Duration limit)
+      throws Rejection, InterruptedException {
     try {
       return work.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException _) {

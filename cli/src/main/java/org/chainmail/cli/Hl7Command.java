@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.cli.hl7.ForgottenPosts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -13,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import org.chainmail.cli.hl7.ForgottenPosts;
 import org.chainmail.cli.hl7.Hl7Message;
 import org.chainmail.cli.hl7.MllpServer;
 import org.chainmail.cli.hl7.Rejection;

@@ -1,8 +1,7 @@
 package org.chainmail.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.chainmail.client.content.Patient;
-import org.chainmail.protocol.Hash;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -18,7 +17,9 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Patient;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Settings;
 
 /** Finds where a ward's results go. The file is read each time, so it can change. Thread-safe. */

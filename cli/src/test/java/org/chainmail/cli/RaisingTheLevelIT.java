@@ -107,7 +107,11 @@ class RaisingTheLevelIT {
 
   private void anOldBotSaysWhyItEndsAndTheOperatorIsTold() throws IOException {
     for (String[] bot : List.of(new String[] {"pipe"}, new String[] {"read", chat, "--follow"})) {
-      assertThat(last.as("bob", bot).exitsWith(Exit.ERROR).err()).contains("too old for the hospital");
+      Typed running = last.as("bob", bot);
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(() -> running.err().contains("too old for the hospital"));
+      running.exitsWith(Exit.ERROR);
     }
     StringBuilder logs = new StringBuilder();
     for (String node : List.of("n1", "n2", "n3")) {

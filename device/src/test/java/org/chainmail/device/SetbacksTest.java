@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.client.NewConversation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Refusal;

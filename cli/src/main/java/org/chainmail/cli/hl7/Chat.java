@@ -1,12 +1,12 @@
 package org.chainmail.cli.hl7;
 
 import java.util.List;
-import java.util.function.Consumer;
-import org.chainmail.client.content.Patient;
-import org.chainmail.client.content.Place;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
 
 /** What posting results needs of a device. */
@@ -38,6 +38,8 @@ public interface Chat {
     }
 
     /**
+     * It has a receipt.
+     *
      * @param text empty if it has been erased or withdrawn
      * @param correction the later version that stands for it
      */

@@ -1,23 +1,23 @@
 package org.chainmail.cli.hl7;
 
-import java.util.LinkedHashSet;
-import org.chainmail.cli.hl7.Chat.Post;
-import org.chainmail.client.content.Patient;
-import org.chainmail.client.content.Place;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.cli.hl7.Chat.Fate;
 import org.chainmail.cli.hl7.Chat.Fate.Unsaved;
+import org.chainmail.cli.hl7.Chat.Post;
 import org.chainmail.cli.hl7.Posting.Shown;
 import org.chainmail.cli.hl7.Posting.Version;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 

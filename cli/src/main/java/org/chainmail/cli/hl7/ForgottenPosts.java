@@ -1,7 +1,7 @@
 package org.chainmail.cli.hl7;
 
-import com.google.common.collect.Comparators;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -143,7 +143,8 @@ record OldPostings(Ledger ledger) {
             old.cause,
             old.cause,
             0,
-            new Report.Facts(orderOf(Heading.of(text), next), 0, 0, corrected, old.preliminary, results)));
+            new Report.Facts(
+                orderOf(Heading.of(text), next), 0, 0, corrected, old.preliminary, results)));
   }
 
   private static Span span(int[] starts, int firstLine, int endLine) {

@@ -88,9 +88,7 @@ record Order(
                 valuesOf(filler, placer),
                 valuesOf(taken).flatMap(at -> valuesOf(test).map(it -> it + "@" + at)))
             .toList();
-    return patientKeys().stream()
-        .flatMap(who -> numbers.stream().map(it -> key(who, it)))
-        .toList();
+    return patientKeys().stream().flatMap(who -> numbers.stream().map(it -> key(who, it))).toList();
   }
 
   static String key(long patient, Object number) {

@@ -1,9 +1,9 @@
 package org.chainmail.cli.hl7;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The segments of an ORU^R01 that bear on one order.

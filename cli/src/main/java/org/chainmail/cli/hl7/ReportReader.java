@@ -145,7 +145,11 @@ final class ReportReader {
             .toList();
     return named.size() == 1
         ? named.getFirst()
-        : joined(" ", code.label(), bracketed(joined(", ", after("group ", link.get(2)), after("of order ", parentsNumber()))));
+        : joined(
+            " ",
+            code.label(),
+            bracketed(
+                joined(", ", after("group ", link.get(2)), after("of order ", parentsNumber()))));
   }
 
   /** OBR-29 names it. Without that, only a number in common shows that it is no other culture. */

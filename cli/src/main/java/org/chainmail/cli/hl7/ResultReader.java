@@ -1,7 +1,5 @@
 package org.chainmail.cli.hl7;
 
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import static org.chainmail.cli.hl7.Phrases.after;
 import static org.chainmail.cli.hl7.Phrases.bracketed;
 import static org.chainmail.cli.hl7.Phrases.firstOf;
@@ -10,10 +8,12 @@ import static org.chainmail.cli.hl7.Phrases.joined;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Fields.Value;
 import org.chainmail.cli.hl7.Result.Effect;
@@ -166,7 +166,10 @@ final class ResultReader {
             statusInWords());
     boolean isShown = isShifted() && !isADocument();
     return joined(
-        "\n", line, isShown ? NOTE.substring(1) + SHIFTED + result.asItCame() : "", noted.notesAsShown());
+        "\n",
+        line,
+        isShown ? NOTE.substring(1) + SHIFTED + result.asItCame() : "",
+        noted.notesAsShown());
   }
 
   /** As by a bar in its value that was not escaped. */

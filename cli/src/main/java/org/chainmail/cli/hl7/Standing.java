@@ -265,7 +265,9 @@ final class Standing {
     boolean mayLeaveAnAddendum =
         earlier.result.effect() == Effect.APPENDS
             && !valuesIn.containsEntry(later.report.id(), values.get(earlier.piece));
-    return later.allies >= earlier.twins && !mayLeaveAnAddendum ? Bearing.REPLACES : Bearing.IS_ONE_OF_SEVERAL;
+    return later.allies >= earlier.twins && !mayLeaveAnAddendum
+        ? Bearing.REPLACES
+        : Bearing.IS_ONE_OF_SEVERAL;
   }
 
   /** An empty line, or prose under the code of a measurement, need not be meant as a new value. */

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 /** The listener's notes are put back from a copy, or lost, and the wards keep what it posted. */
 class ForgottenPostsTest extends Laboratory {
   private static final List<String> WARDS = List.of("7N", "ICU");
-  private static final Pattern VALUE = Pattern.compile("(\\w+): (\\d+)(.*\n" + Draft.IN_DOUBT + ")?");
+  private static final Pattern VALUE =
+      Pattern.compile("(\\w+): (\\d+)(.*\n" + Draft.IN_DOUBT + ")?");
 
   @Test
   void noWrongValueStandsWithoutSayingThatItMayHaveBeenReplaced() throws Exception {

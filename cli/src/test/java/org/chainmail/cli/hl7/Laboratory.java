@@ -1,8 +1,8 @@
 package org.chainmail.cli.hl7;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

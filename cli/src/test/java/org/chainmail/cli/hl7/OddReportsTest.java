@@ -34,7 +34,8 @@ class OddReportsTest extends Laboratory {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"OBR|1||A1|UE\rORC|OC||A1\r", "ORC|CA||A1\rOBR|1||A1|UE\r", "ORC|OC||A1\r"})
+  @ValueSource(
+      strings = {"OBR|1||A1|UE\rORC|OC||A1\r", "ORC|CA||A1\rOBR|1||A1|UE\r", "ORC|OC||A1\r"})
   void aCancellationGoesByItsNumberWhereverItStands(String cancellation) throws Exception {
     for (String rest :
         List.of(

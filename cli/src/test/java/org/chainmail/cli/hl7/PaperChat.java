@@ -1,8 +1,5 @@
 package org.chainmail.cli.hl7;
 
-import java.util.function.Consumer;
-import org.chainmail.client.content.Patient;
-import org.chainmail.client.content.Place;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,7 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
 
 /** Wards in memory. With a source of mishaps it refuses, delays and crashes at any step. */
@@ -62,10 +62,12 @@ final class PaperChat implements Chat {
       }
 
       @Override
-      public void save(SendId send, String text, Patient patient, boolean urgent, Optional<Place> earlier)
+      public void save(
+          SendId send, String text, Patient patient, boolean urgent, Optional<Place> earlier)
           throws Rejection {
         mayCrash();
-        if (saved.stream().anyMatch(it -> it.id.equals(send) && it.text.equals(text)) && mayRepeat) {
+        if (saved.stream().anyMatch(it -> it.id.equals(send) && it.text.equals(text))
+            && mayRepeat) {
           return;
         }
         Optional<SendId> corrects = earlier.map(it -> newestOf(saved.get((int) it.index())).id);

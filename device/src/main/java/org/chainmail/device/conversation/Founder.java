@@ -1,12 +1,12 @@
 package org.chainmail.device.conversation;
 
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;

@@ -1,6 +1,5 @@
 package org.chainmail.device.directory;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.link.Requests;

@@ -64,7 +64,8 @@ final class Versions {
   /** They count in their order of writing, whichever landed first. */
   private static State stateAfter(List<Revising> versions) {
     State state = State.PLAIN;
-    for (Revising each : versions.stream().sorted(Comparator.comparingLong(Revising::at)).toList()) {
+    for (Revising each :
+        versions.stream().sorted(Comparator.comparingLong(Revising::at)).toList()) {
       if (each.withdraws()) {
         state = State.WITHDRAWN;
       } else if (each.namesPatient()) {
@@ -102,7 +103,8 @@ final class Versions {
   private boolean wasInTheOutbox(Revising version) {
     return ledger.sends().stream()
             .takeWhile(it -> !it.equals(sending))
-            .anyMatch(it -> it.send().equals(version.send()) && it.device().equals(sending.device()))
+            .anyMatch(
+                it -> it.send().equals(version.send()) && it.device().equals(sending.device()))
         && !ledger.wasDecidedBefore(version.send(), sending.at());
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.chaos.devices.Texts;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.chainmail.client.content.Version;
 import org.chainmail.device.ConversationHistory;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;
+import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
@@ -66,40 +66,42 @@ final class Revisions {
       // The checker knows each message by its words, which readers are never shown.
       Content withdrawal = Content.withdrawing(original.get());
       withdrawn.put(device.user(), firstVersionOf(original.get()));
-      String send = actions.send(
-          device,
-          core,
-          summary,
-          SendOptions.DEFAULT,
-          50,
-          words ->
-              new Content(
-                  words.text(),
-                  withdrawal.urgent(),
-                  withdrawal.cites(),
-                  withdrawal.file(),
-                  withdrawal.version(),
-                  withdrawal.extensions()));
+      String send =
+          actions.send(
+              device,
+              core,
+              summary,
+              SendOptions.DEFAULT,
+              50,
+              words ->
+                  new Content(
+                      words.text(),
+                      withdrawal.urgent(),
+                      withdrawal.cites(),
+                      withdrawal.file(),
+                      withdrawal.version(),
+                      withdrawal.extensions()));
       record(send, original, false, true);
       return;
     }
-    String send = actions.send(
-        device,
-        core,
-        summary,
-        SendOptions.DEFAULT,
-        50,
-        words -> {
-          Content content =
-              tags
-                  ? words
-                      .with(tag)
-                      .about(patient)
-                      .mentioning(summary.members().keySet().stream().limit(2).toList())
-                  : words;
-          // A file that it kept might have been erased.
-          return original.map(it -> content.correcting(it).withoutFile()).orElse(content);
-        });
+    String send =
+        actions.send(
+            device,
+            core,
+            summary,
+            SendOptions.DEFAULT,
+            50,
+            words -> {
+              Content content =
+                  tags
+                      ? words
+                          .with(tag)
+                          .about(patient)
+                          .mentioning(summary.members().keySet().stream().limit(2).toList())
+                      : words;
+              // A file that it kept might have been erased.
+              return original.map(it -> content.correcting(it).withoutFile()).orElse(content);
+            });
     record(send, original, tags, false);
   }
 

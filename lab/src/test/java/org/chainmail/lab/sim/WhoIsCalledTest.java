@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.liar.Lie;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +26,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
 import org.chainmail.protocol.Control;

@@ -183,6 +183,9 @@ final class ReportReader {
         after(
             "Collector's note: ",
             joined(", ", request.repeats(39).stream().map(it -> Coded.of(it).inFull()))),
+        request.get(25).matches("[OISAPCRFXMN]?")
+            ? ""
+            : "The report's status: " + request.whole(25).getFirst(),
         isDiscontinued() ? "The order has been discontinued." : "",
         order.patient().notesAsShown(),
         order.request().notesAsShown());

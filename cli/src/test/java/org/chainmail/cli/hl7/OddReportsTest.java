@@ -85,6 +85,13 @@ class OddReportsTest extends Laboratory {
     assertThat(standingIn("7N").getLast()).startsWith("Lind, Bo").contains("HB: 52");
   }
 
+  @Test
+  void aStatusThatIsNotUnderstoodIsShownAsItCame() throws Exception {
+    post(report(1, "UNVERIFIED", "K||4.1||||||F"));
+
+    assertThat(standing()).contains("The report's status: UNVERIFIED");
+  }
+
   private String headOf(int minute) {
     return report(minute, "F").replaceFirst("OBR.*\r", "");
   }

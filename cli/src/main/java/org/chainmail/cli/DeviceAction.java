@@ -68,6 +68,7 @@ abstract class DeviceAction extends Action {
 
   @Override
   public final Integer call() throws Exception {
+    requireMemoryFor(spec.commandLine().getParseResult().matchedOptionValue("--id", null));
     checkUsage();
     Preload.await();
     try (Device opened =

@@ -86,11 +86,6 @@ final class MessageCommands {
     @Nullable String id;
 
     @Override
-    void checkUsage() {
-      requireMemoryFor(id);
-    }
-
-    @Override
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
       Message own = messageIn(device, conversation, it -> it.author().equals(device.user()));

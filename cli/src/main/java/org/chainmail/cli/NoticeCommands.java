@@ -187,11 +187,6 @@ final class NoticeCommands {
     @Nullable String id;
 
     @Override
-    void checkUsage() {
-      requireMemoryFor(id);
-    }
-
-    @Override
     int run(Device device) throws Exception {
       Posted posted = post(this, device, audience, id, text);
       print(posted.id, posted.json());

@@ -51,11 +51,6 @@ final class TeamCallCommand extends DeviceAction {
   Duration watch = Duration.ofMinutes(5);
 
   @Override
-  void checkUsage() {
-    requireMemoryFor(id);
-  }
-
-  @Override
   int run(Device device) throws Exception {
     SendId call = start(this, device, id, roles, Content.of(text));
     TeamCall last =

@@ -194,21 +194,22 @@ public record Outgoing(
 
   private Outgoing withTerms(
       long writtenAtMillis, List<Condition> conditions, @Nullable Stamp stamp) {
-    return new Outgoing(
-        id,
-        conversation,
-        intent,
-        writtenAtMillis,
-        expiresAtMillis,
-        exposed,
-        stopReason,
-        outcome,
-        conditions,
-        stamp);
+    return with(intent, writtenAtMillis, exposed, stopReason, outcome, conditions, stamp);
   }
 
   private Outgoing withProgress(
       Intent intent, boolean exposed, @Nullable Refusal stopReason, Outcome outcome) {
+    return with(intent, writtenAtMillis, exposed, stopReason, outcome, conditions, stamp);
+  }
+
+  private Outgoing with(
+      Intent intent,
+      long writtenAtMillis,
+      boolean exposed,
+      @Nullable Refusal stopReason,
+      Outcome outcome,
+      List<Condition> conditions,
+      @Nullable Stamp stamp) {
     // With the secret, a guess at an erased message could be confirmed.
     Stamp kept = outcome.equals(Outcome.PENDING) ? stamp : null;
     return new Outgoing(

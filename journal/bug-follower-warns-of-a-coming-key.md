@@ -6,4 +6,4 @@
 
 **Not taken:** leaving the wait out of the device's status. `export`, `erase` and `records` rely on it to know that they lack something.
 
-**Test.** `FollowersWarningsTest`, on a clock of its own. It uses the new class, so it was not run before the fix. The race on real processes has no test.
+**Test.** `FollowersWarningsTest`, on a clock of its own. It fails if the fix is taken out. The race on real processes has no test.

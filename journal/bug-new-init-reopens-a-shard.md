@@ -10,7 +10,7 @@
 
 **Tests.** `WitnessedPositionsTest.theShardsOfAnEarlierClusterAreKnownAndToldToTheWitnessesAgain` and `RolledBackTest.aShardOfAnEarlierClusterClosesOnlyAsItIsMadeAgain`. Both use a new call, so only the finder's script failed before the fix.
 
-**And back again,** as another such check found: the new cluster's words replaced the old one's, so snapshots of the old one then reopened its shard. A node now repeats those positions too, and they count for disks of any other cluster (`disksThatGoBackToAnEarlierClusterLearnHowFarItHadCome`, not run before the fix).
+**And back again,** as another such check found: the new cluster's words replaced the old one's, so snapshots of the old one then reopened its shard. A node now repeats those positions too, and they count for disks of any other cluster (`disksThatGoBackToAnEarlierClusterLearnHowFarItHadCome`).
 
 **Not taken:** counting every cluster's word against every log. A cluster that had followed a trial would have closed at its upgrade.
 
@@ -31,7 +31,7 @@
 **Fix.** A new shard's first voter draws its first term at random, at least two million from any other draw and from 0 (`Lineage`). A log whose term is a million from a backup's does not hold it, so the shard closes with the backup.
 If the backup meets only other backups, or a shard that has been resumed, it is the one that is set aside. Either way the files that were set aside give the shard what it lacks.
 
-**Tests.** `BackupAfterInitTest.soDoesOneThatTheNewShardHasOutgrown`, which failed before the fix where the backup had the earlier term, and `ofTwoBackupsOfTheOldAndTheNewShardOneIsServedAndOneSetAside`, which in this form was not run before it.
+**Tests.** `BackupAfterInitTest.soDoesOneThatTheNewShardHasOutgrown`, which failed before the fix where the backup had the earlier term, and `ofTwoBackupsOfTheOldAndTheNewShardOneIsServedAndOneSetAside`, which fails too if the fix is [taken out](tests-that-asked-less.md#seen-to-fail-at-last).
 On real processes, a new cluster with 40 messages was given one old backup. It closed, and after `resume` members who had been offline read all of both wards.
 
 **Not taken:** an id for each `init`, which must stay safe to repeat at any node. Nor the clock, since a quick second `init` would look like a few thousand elections.
@@ -49,7 +49,7 @@ More terms to draw from would lie above those of closed shards, which go by the 
 
 **Fix.** A starting replica of an open shard gives way if a serving replica, or a majority, has a log of another lineage. It is refilled, and its files stay in `shard-N.other-T`, since they may be the last copy.
 
-**Test.** `BackupAfterInitTest.aDiskOfTheOldShardGivesWayAndIsKept`, for either order of terms. It was not run before the fix, where only the finder's script failed.
+**Test.** `BackupAfterInitTest.aDiskOfTheOldShardGivesWayAndIsKept`, for either order of terms. Both fail if the fix is taken out.
 
 ## With no majority, or a majority of old disks
 

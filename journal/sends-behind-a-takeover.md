@@ -24,7 +24,7 @@ We first took the second row, on a test with no jitter. In `health-storm.json` a
 The two builds had other differences, and the first run never finished. Aiming at 20 ms only while sends wait failed too: a crowd's first probes already meet its queue, and take that for the path.
 
 **The price.** While no send waits at a turnstile, syncs again fill a shard's queue to about 80 ms, and sends pass through that queue.
-The second row's test allowed 80 ms of sends to be outstanding. The chosen design leaves 104 there, so that test went with its design. Its successors have twice the rate, and allow 500 ms where the old code leaves 1,950.
+The second row's test allowed 80 ms of sends to be outstanding. The chosen design leaves 104 there, so that test now [allows 110](tests-that-asked-less.md). Two others have twice the rate, and allow 230 and 310 ms where the old code leaves 1,950.
 
 **Left.** With jitter of up to 200 ms, every variant keeps sends waiting for seconds at 54 loops or fewer, and the chosen one then also slows the syncs, from 18 s to 42.
 No window falls below eight requests, so many gateways can still fill a weak shard, as the last column shows.

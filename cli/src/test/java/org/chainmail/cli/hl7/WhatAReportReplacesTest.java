@@ -216,6 +216,13 @@ class WhatAReportReplacesTest extends Laboratory {
   }
 
   @Test
+  void aWordWithNoStatusOfItsOwnStaysInDoubtBesideTheFinalProse() throws Exception {
+    post(report(1, "P") + "OBX|1|ST|C||Pending", report(2, "F") + "OBX|1|TX|C||No growth");
+
+    assertThat(standing()).contains("No growth", "Pending" + DOUBT);
+  }
+
+  @Test
   void aTextWithABlankLineReplacesTheLastAndSoDoesProseAPendingWord() throws Exception {
     post(
         report(1, "P", "T||Normal", "T||", "T||Treat").replace("|NM|", "|TX|")

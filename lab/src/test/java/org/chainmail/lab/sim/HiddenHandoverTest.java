@@ -40,6 +40,12 @@ class HiddenHandoverTest extends SimulatedWard {
 
   @Test
   @KnownIssue(failsAt = "the holder")
+  void andAsSoonAsWithIt() {
+    assertBothLearn(this::killTheWitnesses, Duration.ZERO);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the holder")
   void soTheyDoWhileTheAuthorityIsOutOfReachToo() {
     assertBothLearn(
         () -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
@@ -14,6 +15,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** How much work a large ward's keys take while its members change faster than a round trip. */
@@ -22,8 +24,18 @@ class KeysUnderChurnTest {
   private static final int PORTERS = 76;
   private static final int MEMBERS = ADMINS + PORTERS;
 
-  private final BusyWard ward = new BusyWard(1, ADMINS, PORTERS, _ -> BusyWard.away(200));
-  private final SimulatedDevice sister = ward.admins.getFirst();
+  private BusyWard ward;
+  private SimulatedDevice sister;
+
+  @BeforeEach
+  void openWard() {
+    openWard(1);
+  }
+
+  private void openWard(long seed) {
+    ward = new BusyWard(seed, ADMINS, PORTERS, _ -> BusyWard.away(200));
+    sister = ward.admins.getFirst();
+  }
 
   @Test
   void aRemoverWhoLosesARacePassesOnTheWinnersKey() {
@@ -55,13 +67,25 @@ class KeysUnderChurnTest {
 
   @Test
   void withNoNextRemovalAFewMembersPassItOn() {
-    ward.change(keylessPhone(), ward.porters.subList(0, 1), List.of());
-    ward.pass(30_000);
+    // Members take their turns by lot, so one seed says little.
+    LongSummaryStatistics lookups = new LongSummaryStatistics();
+    for (int seed = 1; seed <= 8; seed++) {
+      openWard(seed);
+      ward.change(keylessPhone(), ward.porters.subList(0, 1), List.of());
+      ward.pass(30_000);
+      lookups.accept(lookupsOfEveryone());
 
-    // Two that mend at once leave two open epochs, and each leads to every closed one.
-    assertThat(keyring().roots().epochs())
-        .isSubsetOf(ward.viewOf(sister).access().openEpochs().keySet());
-    assertThat(lookupsOfEveryone()).isBetween(2L, ADMINS / 2L);
+      // Two that mend at once leave two open epochs, and the next one leads to both.
+      assertThat(keyring().roots().epochs())
+          .isSubsetOf(ward.viewOf(sister).access().openEpochs().keySet());
+      ward.change(sister, ward.porters.subList(1, 2), List.of());
+      ward.pass(5000);
+      assertThat(keyring().roots().epochs()).hasSize(1);
+    }
+
+    assertThat(lookups.getMin()).isGreaterThanOrEqualTo(2);
+    assertThat(lookups.getAverage()).isLessThan(ADMINS / 4.0);
+    assertThat(lookups.getMax()).isLessThanOrEqualTo(ADMINS / 2);
   }
 
   @Test

@@ -172,14 +172,18 @@ class RepeatedRequestsTest extends RestorableWard {
         .doesNotContain("give insulin");
   }
 
-  @Test
-  void aCopyDoesNotRepeatAFounding() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyDoesNotRepeatAFounding(boolean hasCaughtUp) {
     NewConversation bed = NewConversation.of("Bed 4", List.of(nurse.user()));
     for (int i = 0; i < 2; i++) {
       Founding founding = Founding.of(bed, doctor.certificate(), new Random(i));
       doctor.run(it -> it.found(founding, ID, SendWatcher.NONE));
       settle();
       restart(true);
+      if (hasCaughtUp) {
+        settle();
+      }
     }
 
     List<Summary> named = now(nurse, it -> it.conversationsTitledLike("Bed 4"));

@@ -224,6 +224,11 @@ class WhoIsCalledTest extends DisasterWard {
         .map(Notice::kind)
         .containsExactly(Notice.Kind.CALLED);
 
+    // In its turn her device states the call by its hash, which must not call her twice.
+    world.runFor(Duration.ofMinutes(6));
+    assertThat(paging.calling(nurse.user())).containsExactlyInAnyOrder(landed, call.hash());
+    assertThat(paging.paged).containsExactly(nurse.user());
+
     acknowledge(nurse, call);
     assertThat(calledSoon()).isEmpty();
   }

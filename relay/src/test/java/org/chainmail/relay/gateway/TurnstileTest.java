@@ -85,7 +85,29 @@ class TurnstileTest {
     List<Turnstile<String>> sends = calmAndThenSyncs(_ -> false);
     sends.forEach(turnstile -> turnstile.onTakeOver(2));
 
-    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 500);
+    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 230);
+    assertThat(sends).noneMatch(Turnstile::hasWaiting);
+    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
+  }
+
+  @Test
+  void atHalfThatRateTheyWaitOnlyInTheShardsOwnQueue() {
+    int loops = 30;
+    List<Turnstile<String>> sends = IntStream.range(0, loops).mapToObj(_ -> newGateway()).toList();
+    offerEachMilli(2, 3000);
+    for (Turnstile<String> beside : sends) {
+      Turnstile<String> syncs = newGateway(beside::hasWaiting);
+      IntStream.range(0, Window.USUAL / 4).forEach(i -> enter(syncs, "early " + i, "sync"));
+      run(20);
+    }
+    for (Turnstile<String> syncs : gateways.subList(loops, 2 * loops)) {
+      IntStream.range(0, 3000).forEach(i -> enter(syncs, "moved " + i, "sync"));
+    }
+    sends.forEach(turnstile -> turnstile.onTakeOver(2));
+    served.clear();
+
+    assertThat(sendsLeftAfterFiveSeconds(4, sends)).isLessThan(4 * 110);
+    assertThat(sends).noneMatch(Turnstile::hasWaiting);
     assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
   }
 
@@ -93,8 +115,8 @@ class TurnstileTest {
   void syncsGiveWayToSendsThatWait() {
     List<Turnstile<String>> sends = calmAndThenSyncs(Turnstile::hasWaiting);
 
-    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 500);
-    assertThat(served).as("the shard is kept busy").hasSizeGreaterThan(4900 * servedEachMilli);
+    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 310);
+    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
   }
 
   @Test

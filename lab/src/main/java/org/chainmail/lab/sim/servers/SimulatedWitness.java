@@ -50,6 +50,7 @@ public final class SimulatedWitness implements Program {
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
   private List<HostAndPort> configured = List.of();
+  private String zone = "";
   private Supplier<Optional<String>> readiness = () -> Optional.of("it has never run");
 
   SimulatedWitness(SimulatedAuthority authority, Network network, String name) {
@@ -67,7 +68,12 @@ public final class SimulatedWitness implements Program {
   }
 
   ListedWitness listing() {
-    return new ListedWitness(name(), Network.addressOf(name()), "");
+    return new ListedWitness(name(), Network.addressOf(name()), zone);
+  }
+
+  /** It counts from the next time that the witnesses are listed. */
+  public void setZone(String zone) {
+    this.zone = zone;
   }
 
   public Optional<String> whyNotReady() {

@@ -1,0 +1,44 @@
+# Tests that had been made to ask less
+
+**Checked by** a model that had written none of them.
+
+## Made stricter
+
+| Test | What had changed | Now |
+|---|---|---|
+| `TurnstileTest`, at a takeover | A case that allowed 80 ms of sends to be outstanding was removed, and its successors allowed 500 | Those allow 230 and 310, where the model gives 222 and 301, and the shard must never idle. The old case is back, and no send may wait at a gateway in it. It allows 110, [not 80](#where-the-old-test-was-wrong) |
+| `KeysUnderChurnTest`, mending a chain | The bound on lookups rose from 6 to 12, and several roots passed | Over eight seeds the mean must be under 6, and the next epoch must leave one root |
+| `PassingTimeTest` | Nothing forced the order in which it failed | `OldListTest` forces a connection that brings no news, on simulated time. It fails without the fix |
+| `RepeatedRequestsTest.aCopyDoesNotRepeatAFounding` | It lost the order in which the copy catches up first | Both orders run, and pass |
+| `HiddenHandoverTest` | With no witness it allowed two minutes, where it had allowed ten seconds | The case of ten seconds is back. It fails, and is a known issue. To pass it, every device that knows a role would have to ask the authority every few seconds while the witnesses are down. That was not tried |
+| `WhoIsCalledTest`, a call that goes by its send | It allowed a second name for the call | A reader now states the call by its hash too, so two names are right. The test waits for both, and the nurse must be paged once |
+| `WhatAReportReplacesTest` | "Pending" was given a status | The case without one is back, and expects both words to stand, in doubt |
+
+## Where the old test was wrong
+
+- **80 ms of sends.** Only a window that holds syncs to a queue of 20 ms meets that, and it [starved them](sends-behind-a-takeover.md). Windows aim at a queue of 80 ms beyond the path, so the test asked for less than the design's own queue. It leaves 104.
+- **One root after mending.** Members mend in turns that they draw by lot, and two may draw the same. Six of twelve seeds left more than one root, and one made 7 lookups. The mean was 3.25. The old test had held by its seed.
+- **"Pending" is struck out.** With no status of its own, the listener takes a word to be final, as it might be "DETECTED". Both then stay and say so, as the guarantee has it.
+
+## Left as they are
+
+- `RaisingTheLevelIT` has sent once again since `854ab5de`, and must be told to update that first time.
+- `PushSenderTest` asks what it asked. Its stand-in service now goes deaf before the next push is sent.
+- `Simulation.letExchangesEnd` adds at most 4 s, and only while devices still ask. Waits are judged by their own times, and entries that land meanwhile start another round. No promise gives a listener a deadline.
+
+## Seen to fail at last
+
+Each fix was taken out by hand, once.
+
+| Taken out | Failed |
+|---|---|
+| Holding back the warning of a missing key | Both cases of `FollowersWarningsTest`. The race on real processes still has no test |
+| Reading an earlier cluster's positions (`Words`) | `disksThatGoBackToAnEarlierClusterLearnHowFarItHadCome` |
+| Telling two creations apart (`Lineage.differs`) | `ofTwoBackupsOfTheOldAndTheNewShardOneIsServedAndOneSetAside`, and both cases of `aDiskOfTheOldShardGivesWayAndIsKept` |
+
+## Known issues with no test
+
+Slow leaders, pauses in fault runs, a slow change after a site's loss, and photos beside text all ended, and break no promise. Their figures are now in [the manual](../docs/performance.md#the-longest-waits).
+
+We tried to show a change of members that waits for a lost site. In `WitnessesOfALostSiteTest` a third of the witnesses and a node fall silent for good, and no removal waits for them. With 18 witnesses the slowest took 3.75 simulated seconds.
+So that issue, the browsers, the roll from 0.4.0 and the starved witness stay listed, each with its command. They need real handshakes or many machines, and none was run again. The starved witness's own command was not recorded, so the listed one is worked out from its size.

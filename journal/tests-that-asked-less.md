@@ -18,12 +18,14 @@
 
 - **80 ms of sends.** Only a window that holds syncs to a queue of 20 ms meets that, and it [starved them](sends-behind-a-takeover.md). Windows aim at a queue of 80 ms beyond the path, so the test asked for less than the design's own queue. It leaves 104.
 - **One root after mending.** Members mend in turns that they draw by lot, and two may draw the same. Six of twelve seeds left more than one root, and one made 7 lookups. The mean was 3.25. The old test had held by its seed.
-- **"Pending" is struck out.** With no status of its own, the listener takes a word to be final, as it might be "DETECTED". Both then stay and say so, as the guarantee has it.
+- **"Pending" is struck out.** In a partial report, a word with no status of its own may be a final one, such as "DETECTED". Both then stay and say so, as the guarantee has it.
 
 ## Left as they are
 
 - `RaisingTheLevelIT` has sent once again since `854ab5de`, and must be told to update that first time.
 - `PushSenderTest` asks what it asked. Its stand-in service now goes deaf before the next push is sent.
+- `FirefoxTest` waits for an urgent banner before it clicks, and asserts what it did. That the banner moves the list under a user's finger is a matter for the page.
+- `RestoredAuthorityTest` has its device reconnect before the restore. That hides a real limit: a device that stays connected does not learn of a new binding, and so cannot hand it back. The README now says so. The test that is expected to fail keeps its device offline, since a connected one may dial a spare node and fetch the binding by luck. It also looks before a device could have handed anything back, so it would not notice a fix.
 - `Simulation.letExchangesEnd` adds at most 4 s, and only while devices still ask. Waits are judged by their own times, and entries that land meanwhile start another round. No promise gives a listener a deadline.
 
 ## Seen to fail at last
@@ -42,3 +44,5 @@ Slow leaders, pauses in fault runs, a slow change after a site's loss, and photo
 
 We tried to show a change of members that waits for a lost site. In `WitnessesOfALostSiteTest` a third of the witnesses and a node fall silent for good, and no removal waits for them. With 18 witnesses the slowest took 3.75 simulated seconds.
 So that issue, the browsers, the roll from 0.4.0 and the starved witness stay listed, each with its command. They need real handshakes or many machines, and none was run again. The starved witness's own command was not recorded, so the listed one is worked out from its size.
+
+The silent bot of 0.4.0 breaks a promise, and a script could show it on the real release. None was written, for lack of time.

@@ -14,6 +14,10 @@
 
 **A regression,** found by an independent check by a model: the leader and two witnesses died, and the followers noted its last report, which lacked five saved messages. Rolled back without it, they cut those off. Every voter must now have answered (`nothingIsCutWhileTheLastLeaderIsSilent`).
 
+**The same mistake** was in the path of replicas that never restarted, as a model that read that fix suspected. Their leader gave a receipt and died before its next report. Resumed, they cut that message off, whether it stayed silent or restarted (`norDoResumedFollowersCutWhatTheirDeadLeaderHadYetToReport`).
+Asking every voter there would have let one dead follower keep a rival tail (`aResumedLeaderCutsWhatHadNoReceiptThoughAFollowerIsDead`). So both paths need every voter's word, but for the replica that itself gave the last receipt. That needs only those who have led since, and the others give it 5 s.
+An independent check by a model showed that loss on real processes, and a worse one with no memory resumed: a follower that had been cut off made two rolled-back nodes cut all that was saved meanwhile.
+
 **Cost.** One sync on each replica at the start of an outage of the witnesses, and one at its end.
 
 **Left.** The tail stays if a replica crashes before it has missed the witnesses, which takes up to 2 s, or stays down, or loses its disk, and a majority restart. The disks are then just those of a shard whose tail was saved.
@@ -24,3 +28,12 @@
 | Store it a few times a second, and always cut there | Every rollback would then also delete the last saved messages that its disks do hold |
 
 **Tests.** `UnwitnessedLeaderTest.norIfTheyAllRestartBeforeTheyHaveHeard` and the two after it; `ResumedMemoryTest`, which has what is left too.
+
+**Why what is left stays.** Take a leader that commits an order, and a crash of all three a millisecond later. In one world the witnesses answered first and the receipt left. In the other the nodes had been resumed, and it did not.
+In both, let the witnesses then hold later words from an undone future. Every disk and every word is the same, so any rule either cuts a saved order or serves a rival. Only a step *before* the commit can tell them apart:
+
+| Reasoned, and not built | Why not |
+|---|---|
+| A leader proposes a batch only once a witness has answered a ping that it sent after forming the batch | One more round trip before every commit, on a path that could not be timed. And a batch that was cleared just before the snapshot is still a rival, if the future lost it at an election |
+
+**The test of it** at first had a saved order stand in for the rival, so a right product would have failed it. That order now has no receipt, and the one before it must be served.

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
@@ -224,20 +225,26 @@ class UnwitnessedLeaderTest {
 
   @Test
   void theyCloseThoughOneHasRestartedAndWaitsToCatchUp() {
-    TestNode lagging = cluster.without(cluster.leader(0)).getFirst();
+    TestNode leader = cluster.leader(0);
+    TestNode lagging = cluster.without(leader).getFirst();
+    TestNode follower = cluster.without(leader).getLast();
     lagging.crash();
     cluster.commit(0, "weigh");
-    witness.cutOff = ALL;
-    for (TestNode node : cluster.without(lagging)) {
-      assertThat(node.machines.get(0).propose("give dose")).failsWithin(TestCluster.DEADLINE);
-    }
-    cluster.nodes.forEach(TestNode::crash);
-    witness.lodge(0, "n4", furthest().toBuilder().setChecksum(7).build());
+    // Until the third is back, so that they cannot close without it, nor keep a leader for it.
+    cluster.cut(leader, follower);
+    cluster.cut(follower, leader);
+    await().until(() -> !leader.machines.get(0).leads());
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm(), furthest().getIndex() + 1000));
+    await()
+        .during(Duration.ofSeconds(2))
+        .until(() -> cluster.findLeader(0, cluster.nodes).isEmpty());
+    lagging.start();
+    await().until(() -> ownStatus(lagging).getState(), ReplicaStatus.State.CATCHING_UP::equals);
 
-    witness.cutOff = Set.of();
-    cluster.nodes.forEach(TestNode::start);
+    cluster.heal();
 
     await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "weigh"));
   }
 
   @Test
@@ -265,11 +272,7 @@ class UnwitnessedLeaderTest {
     cluster.commit(0, "stop dose");
     cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
     leader.crash();
-    for (int at = 0; at < 2; at++) {
-      Path holder = others.get(at).data.resolve("shard-0");
-      String maker = others.get(1 - at).name();
-      await().until(() -> ReplicaStore.readState(holder).containsPledges(maker));
-    }
+    awaitPledgesBetween(others);
     others.forEach(TestNode::crash);
     for (TestNode node :
         others) { // As if they had missed its last reports, and then the witnesses.
@@ -283,6 +286,57 @@ class UnwitnessedLeaderTest {
     others.forEach(TestNode::start);
 
     assertThat(cluster.leader(0).commands(0)).contains("stop dose");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoResumedFollowersCutWhatTheirDeadLeaderHadYetToReport(boolean itRestarts) {
+    haveAllHearOfAReceipt();
+    TestNode leader = cluster.leader(0);
+    List<TestNode> others = cluster.without(leader);
+    witness.cutOff = Set.of(others.getFirst().name(), others.getLast().name());
+    witness.answer = new CompletableFuture<>();
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+    CompletableFuture<String> receipt = new CompletableFuture<>();
+    leader.machines.get(0).replica().show(0, () -> receipt.complete("saved"));
+    witness.answer.complete(true);
+    receipt.join();
+    leader.crash();
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
+
+    if (itRestarts) {
+      leader.start();
+    } else {
+      awaitPledgesBetween(others);
+    }
+    witness.cutOff = Set.of();
+
+    await().until(() -> others.getFirst().status().getShards(0).getMayHaveLostData());
+    assertThat(cluster.leader(0).commands(0)).contains("stop dose");
+  }
+
+  @Test
+  void aResumedLeaderCutsWhatHadNoReceiptThoughAFollowerIsDead() {
+    haveAllHearOfAReceipt();
+    TestNode leader = commitUnwitnessed("give dose");
+    TestNode dead = cluster.without(leader).getFirst();
+    dead.crash();
+    awaitPledgesBetween(cluster.without(dead));
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm(), furthest().getIndex() + 1000));
+
+    witness.cutOff = Set.of();
+
+    assertThat(cluster.leader(0).commands(0)).contains("admit").doesNotContain("give dose");
+  }
+
+  /** Two can then restart without the third. */
+  private static void awaitPledgesBetween(List<TestNode> two) {
+    for (int at = 0; at < 2; at++) {
+      Path holder = two.get(at).data.resolve("shard-0");
+      String maker = two.get(1 - at).name();
+      await().until(() -> ReplicaStore.readState(holder).containsPledges(maker));
+    }
   }
 
   /** A replica that has heard of none has nothing to note, and only an outage shows which have. */
@@ -322,10 +376,14 @@ class UnwitnessedLeaderTest {
   }
 
   private static long appliedOn(TestNode node) {
+    return Math.max(ownStatus(node).getAppliedPosition(), node.machines.get(0).appliedPosition());
+  }
+
+  private static ReplicaStatus ownStatus(TestNode node) {
     return node.status().getShards(0).getReplicasList().stream()
         .filter(replica -> replica.getNode().equals(node.name()))
-        .mapToLong(replica -> replica.getAppliedPosition())
-        .reduce(node.machines.get(0).appliedPosition(), Math::max);
+        .findAny()
+        .orElse(ReplicaStatus.getDefaultInstance());
   }
 
   private Position furthest() {

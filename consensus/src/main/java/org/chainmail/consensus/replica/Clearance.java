@@ -3,9 +3,15 @@ package org.chainmail.consensus.replica;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
@@ -20,7 +26,13 @@ import org.chainmail.consensus.storage.SegmentLog;
  * that the witnesses tell shows that its log went back in time. Thread-safe.
  */
 final class Clearance {
+  private static final int MOST_LEADERS = 1000;
+
   private final ReplicaContext context;
+
+  /** By term, those that this replica has seen since it started. */
+  private final NavigableMap<Long, String> leaders = new ConcurrentSkipListMap<>();
+
   private final AtomicLong receiptedThrough = new AtomicLong();
   private volatile Position lastCommitted = Positions.START;
 
@@ -89,6 +101,36 @@ final class Clearance {
   /** The last entry that is known to have had a receipt, given the last that leaders told of. */
   long lastReceipt(long heardOf) {
     return Longs.max(heardOf, receiptedThrough(), context.store().state().getReceiptsEndedAt());
+  }
+
+  void onLeader(long term, String node) {
+    leaders.put(term, node);
+    if (leaders.size() > MOST_LEADERS) {
+      leaders.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Who can have given a receipt beyond that entry: the leaders of its term and of the later ones in
+   * the log, since each commits an entry first. Empty unless this replica gave that entry's receipt
+   * in this run, holds the best log, and has seen them all lead.
+   */
+  Optional<Collection<String>> leadersFrom(long index, Position best) throws IOException {
+    SegmentLog log = context.store().log();
+    Position end = log.last();
+    if (index != receiptedThrough() || !Positions.reaches(end, best)) {
+      return Optional.empty();
+    }
+    Set<String> found = new HashSet<>();
+    for (long at = index; at <= end.getIndex(); at++) {
+      LogRecord entry = log.read(at);
+      String leader = entry == null ? null : leaders.get(entry.term());
+      if (leader == null) {
+        return Optional.empty();
+      }
+      found.add(leader);
+    }
+    return Optional.of(found);
   }
 
   /** The last entry that was cleared in this run, or 0. */

@@ -328,6 +328,7 @@ final class MachineDriver extends StateMachineAdapter {
   public void onLeaderStart(long term) {
     started.join(); // A lone voter is elected before JRaft has finished starting.
     context.services().meters().counter("chainmail.elections.won").increment();
+    clearance.onLeader(term, context.self());
     lead(term);
   }
 
@@ -399,7 +400,9 @@ final class MachineDriver extends StateMachineAdapter {
   public void onConfigurationCommitted(Configuration voters) {}
 
   @Override
-  public void onStartFollowing(LeaderChangeContext leader) {}
+  public void onStartFollowing(LeaderChangeContext leader) {
+    clearance.onLeader(leader.getTerm(), leader.getLeaderId().getIp());
+  }
 
   @Override
   public void onStopFollowing(LeaderChangeContext leader) {

@@ -2,10 +2,13 @@ package org.chainmail.consensus.replica;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -73,7 +76,7 @@ final class Readmission {
   private volatile boolean awaitsWitnesses;
   private volatile boolean behindRecord;
   private volatile boolean disputed;
-  private long unrefutedAtNanos = System.nanoTime();
+  private OptionalLong couldCloseAtNanos = OptionalLong.empty();
   private volatile Panel panel;
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
@@ -195,7 +198,7 @@ final class Readmission {
     hearLeader();
     behindRecord =
         serving && isOpenShardsVoter(context.placement()) && clearance.refutes(lastPosition.get());
-    unrefutedAtNanos = behindRecord ? unrefutedAtNanos : nowNanos;
+    couldCloseAtNanos = behindRecord ? couldCloseAtNanos : OptionalLong.empty();
     if (context.services().reports().leader(context.group()).isPresent()) {
       clearance.onReceiptsResumed();
     } else if (serving && (behindRecord || context.witnesses().areOutOfReach())) {
@@ -280,15 +283,14 @@ final class Readmission {
         && clearance.refutes(found.position(), round.witnessedSoFar)) {
       Map<String, ProbeReply> all = new HashMap<>(replies);
       all.put(context.self(), describeTo(context.self()));
-      boolean mayGiveMore = !all.values().stream().allMatch(ProbeReply::hasReceiptedThrough);
-      if ((mayGiveMore || !areVotersServing(round.placement, replies))
-          && System.nanoTime() - unrefutedAtNanos < AWAIT_LEADER_NANOS) {
+      OptionalLong receipted = whereReceiptsEnded(round.placement, found, all);
+      couldCloseAtNanos = OptionalLong.of(couldCloseAtNanos.orElse(System.nanoTime()));
+      if ((receipted.isEmpty() || !areVotersServing(round.placement, replies))
+          && System.nanoTime() - couldCloseAtNanos.getAsLong() < AWAIT_LEADER_NANOS) {
         return;
       }
       log.error("{} lacks what the witnesses know to have been committed", context);
-      if (!mayGiveMore) {
-        dropWhatHadNoReceipt(all);
-      }
+      receipted.ifPresent(index -> dropAfter(index, all.keySet()));
       closing.close();
       probe(afterRound); // Tells the others.
     }
@@ -299,13 +301,22 @@ final class Readmission {
         .allMatch(ProbeReply::getServing);
   }
 
-  private void dropWhatHadNoReceipt(Map<String, ProbeReply> all) {
+  /** Empty if a replica that is silent, or cannot say how far receipts went, may have given more. */
+  private OptionalLong whereReceiptsEnded(
+      Placement placement, Floor found, Map<String, ProbeReply> all) throws IOException {
     long receipted =
         all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
-    if (receipted > 0) {
-      closing.onRivalTail(
-          RivalTail.newBuilder().setAfter(receipted).addAllHolders(all.keySet()).build());
-    }
+    Collection<String> givers =
+        clearance.leadersFrom(receipted, found.position()).orElse(placement.getVotersList());
+    return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
+            && givers.stream()
+                .allMatch(node -> all.getOrDefault(node, EMPTY_DISK).getReceiptedThrough() > 0)
+        ? OptionalLong.of(receipted)
+        : OptionalLong.empty();
+  }
+
+  private void dropAfter(long index, Set<String> holders) {
+    closing.onRivalTail(RivalTail.newBuilder().setAfter(index).addAllHolders(holders).build());
   }
 
   private void endRound(
@@ -367,11 +378,8 @@ final class Readmission {
         lost = true;
         Map<String, ProbeReply> all = new HashMap<>(counted);
         all.put(context.self(), own);
-        // One that is silent, or cannot say how far receipts went, may have given more.
-        if (placement.getVotersList().stream()
-            .allMatch(voter -> all.getOrDefault(voter, EMPTY_DISK).getReceiptedThrough() > 0)) {
-          dropWhatHadNoReceipt(all);
-        }
+        whereReceiptsEnded(placement, found, all)
+            .ifPresent(index -> dropAfter(index, all.keySet()));
       }
     }
     if (lost && !round.probe.getMayHaveLostData()) {

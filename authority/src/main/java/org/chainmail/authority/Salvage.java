@@ -137,7 +137,8 @@ final class Salvage {
     synchronized (ledger) {
       Map<Hash, Revocation> found = new LinkedHashMap<>();
       decoded(lost, DirectoryChange::getRevocationsList, Revocation::decode)
-          .filter(it -> !directory.isRevoked(it.certificate()) && it.isAuthentic(trust))
+          // One may have been repeated under another name, which its user's wards cannot record.
+          .filter(it -> !directory.holds(it) && it.isAuthentic(trust))
           .forEach(it -> found.putIfAbsent(it.certificate(), it));
       Map<UserId, Revocation> leavers =
           found.values().stream()

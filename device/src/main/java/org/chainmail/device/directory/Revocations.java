@@ -5,6 +5,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +58,13 @@ public final class Revocations {
 
     /** The authority signed a head at this time. */
     void onSigned(long atMillis);
+  }
+
+  /** An operator who repeats a lost revocation may give it another subject. Both then stand. */
+  private record Claim(Hash certificate, UserId subject) {
+    static Claim of(Revocation revocation) {
+      return new Claim(revocation.certificate(), revocation.subject());
+    }
   }
 
   private final Trust trust;
@@ -158,9 +166,7 @@ public final class Revocations {
     if (!archived.keep(items, trust)) {
       return false;
     }
-    archived.whole().stream()
-        .filter(it -> !byCertificate.containsKey(it.certificate()))
-        .forEach(this::index);
+    archived.whole().forEach(this::index);
     return true;
   }
 
@@ -492,8 +498,8 @@ public final class Revocations {
   }
 
   static List<Revocation> without(List<Revocation> all, List<Revocation> others) {
-    Set<Hash> seen = new HashSet<>(others.stream().map(Revocation::certificate).toList());
-    return all.stream().filter(it -> seen.add(it.certificate())).toList();
+    Set<Claim> seen = new HashSet<>(others.stream().map(Claim::of).toList());
+    return all.stream().filter(it -> seen.add(Claim.of(it))).toList();
   }
 
   private static Hash hashOf(Hash start, List<Revocation> added) {
@@ -586,8 +592,11 @@ public final class Revocations {
       supersededBelow.merge(revocation.subject(), revocation.serial(), Math::max);
     }
     // A retired spare key is listed again when its wraps are to go.
-    if (byCertificate.put(revocation.certificate(), revocation) == null) {
-      (revocation.isDeparture() ? departures : byUser).put(revocation.subject(), revocation);
+    Collection<Revocation> own =
+        (revocation.isDeparture() ? departures : byUser).get(revocation.subject());
+    if (byCertificate.put(revocation.certificate(), revocation) == null
+        || own.stream().noneMatch(it -> it.certificate().equals(revocation.certificate()))) {
+      own.add(revocation);
       if (Succession.isItem(revocation)) {
         successions.add(revocation);
       }

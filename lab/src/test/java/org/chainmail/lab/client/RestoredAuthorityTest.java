@@ -77,6 +77,25 @@ class RestoredAuthorityTest {
     assertThat(texts(ben, ward)).containsExactly("stop dose");
   }
 
+  @Test
+  void aLostRevocationThatIsRepeatedUnderAnotherNameStillReachesItsUsersWards() throws IOException {
+    Device ann = hospital.device("ann");
+    Device ben = hospital.device("ben");
+    byte[] backup = Files.readAllBytes(file());
+    Hash phone = hospital.enrol("ben").signer().certificate().id();
+    hospital.order(authority -> authority.revoke(ben.user(), phone));
+    suspendOnceTold(phone, ann, ben);
+
+    restore(backup);
+    Revoke.Builder repeat = Revoke.newBuilder().setUnlisted(Protos.bytes(phone)).setRepeated(true);
+    hospital.order(authority -> authority.revoke(ann.user(), repeat));
+    List.of(ann, ben).forEach(Device::resume);
+
+    Conversation ward = found(ben, ann);
+    saved(ward.send("stop dose"));
+    assertThat(texts(ann, ward)).containsExactly("stop dose");
+  }
+
   /** One restore serves every case, since it takes long. */
   @Test
   void whatIsOrderedAfterwardsOutranksWhatWasLostAndTheRestComesBack() throws IOException {

@@ -111,9 +111,9 @@ final class Clearance {
   }
 
   /**
-   * Who can have given a receipt beyond that entry: the leaders of its term and of the later ones in
-   * the log, since each commits an entry first. Empty unless this replica gave that entry's receipt
-   * in this run, holds the best log, and has seen them all lead.
+   * Who can have given a receipt beyond that entry: the leaders of its term and of the later ones
+   * in the log, since each commits an entry first. Empty unless this replica gave that entry's
+   * receipt in this run, holds the best log, and has seen them all lead.
    */
   Optional<Collection<String>> leadersFrom(long index, Position best) throws IOException {
     SegmentLog log = context.store().log();

@@ -301,7 +301,9 @@ final class Readmission {
         .allMatch(ProbeReply::getServing);
   }
 
-  /** Empty if a replica that is silent, or cannot say how far receipts went, may have given more. */
+  /**
+   * Empty if a replica that is silent, or cannot say how far receipts went, may have given more.
+   */
   private OptionalLong whereReceiptsEnded(
       Placement placement, Floor found, Map<String, ProbeReply> all) throws IOException {
     long receipted =

@@ -68,6 +68,7 @@ public final class Gateway implements Gate {
   private final OverheardRevocations revocations;
   private final Shedding shedding;
   private final Spares spares;
+  private final ShardAdvice advice = new ShardAdvice();
   private volatile long revocationsTold;
   private final RequestRouter requests;
   private final Optional<FileTransfers> files;
@@ -291,7 +292,8 @@ public final class Gateway implements Gate {
       following |= route(shard).isFollowing();
       adrift |= route(shard).isAdrift(now);
     }
-    if (!findClosedShards().equals(closedShards)) {
+    if (advice.isDue(ShardAdvice.of(cluster, spares.areZonesFarApart()), now)
+        || !findClosedShards().equals(closedShards)) {
       onMapChange();
     }
     shedding.onTick(
@@ -497,6 +499,7 @@ public final class Gateway implements Gate {
     }
     welcome.setSpares(spares.terms());
     welcome.addAllAdvisedShards(ShardAdvice.of(cluster, welcome.getSpares().getFarApart()));
+    advice.onGiven(List.copyOf(welcome.getAdvisedShardsList()));
     welcome.addAllClosedShards(closedShards).setLevel(level().number());
     mirror.authority().forEach(address -> welcome.addAuthority(address.toString()));
     return RelayFrame.newBuilder().setWelcome(welcome).build();

@@ -83,8 +83,12 @@ final class Spares {
                 && steadyNanos >= SETTLING_NANOS
                 && connections() <= maxConnections - maxConnections / 10 - 1)
         .setSpreadMs(Math.max(SHORTEST_SPREAD_MILLIS, crowd * DIAL_MILLIS_A_DEVICE))
-        .setFarApart(cluster.farthestNanos() >= FAR_NANOS)
+        .setFarApart(areZonesFarApart())
         .build();
+  }
+
+  boolean areZonesFarApart() {
+    return cluster.farthestNanos() >= FAR_NANOS;
   }
 
   private int connections() {

@@ -21,3 +21,6 @@ Asking the operator before such a backup is used would change no outcome: they k
 
 **That cut saved messages,** as an independent check by a model showed on real processes, in two ways. A leader that had yet to reach its witness took silence for ignorance. And a closed shard's own positions replaced those of the open one, and passed for a later term.
 A replica now closes only once it has heard the witnesses, or a probe has brought their words, and a closed shard lodges under another number (`aCrashedLeaderCutsNothingThatAWitnessWhichIsLateKnowsOf`, `aLatecomerLosesNothingThatItsMachineHadYetToSync`). So a latecomer waits for the witnesses too.
+
+**The backup's test** at first had a saved order stand in, and so asked for a loss. Its order is now one in whose place another was saved, and the one before it must be served.
+The witnesses' later term shows that such a log *may* end in rivals, but not where they begin, since each node's word replaces its last. Cutting the whole term would drop weeks of saved messages, and nothing marks a backup as made by 0.3.0.

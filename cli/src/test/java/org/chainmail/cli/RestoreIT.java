@@ -3,8 +3,10 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Backup and restore, as docs/operations.md has them. */
 @Tag("release")
 class RestoreIT {
+  private static final List<String> NODES = List.of("n1", "n2", "n3");
   private static final String FIRST_CALL =
       "{'op':'send','role':'Cardio','text':'Bed 1 K 6.4','strict':true,'seen':0,'id':'%s'}"
           .formatted("ab".repeat(16))
@@ -53,17 +56,16 @@ class RestoreIT {
       ward.as("alice", "send", drips, "-").input(Ward.numbered("Bed ", 1, 4)).succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
       ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds();
-      List<String> nodes = List.of("n1", "n2", "n3");
-      nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
+      NODES.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
 
       ward.as("dan", "send", late, "stop dose").succeeds();
       ward.as("alice", "send", results, "result A1").succeeds();
       ward.onCluster("down").succeeds();
-      for (String node : nodes) {
+      for (String node : NODES) {
         Path data = ward.dir().resolve(node).resolve("data");
         Files.move(data, folder.resolve(node + "-lost"));
-        Files.move(folder.resolve(node + "-backup"), data);
+        copy(folder.resolve(node + "-backup"), data);
       }
       ward.up();
 
@@ -120,6 +122,36 @@ class RestoreIT {
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
+      aNewcomerIsWarnedThatTheEarlierPartLacksItsEnd(ward, chat, folder);
+    }
+  }
+
+  /** A second restore loses that end again, and those who hold it stay offline. */
+  private static void aNewcomerIsWarnedThatTheEarlierPartLacksItsEnd(
+      Ward ward, String old, Path folder) throws IOException {
+    ward.enroll("eve");
+    ward.as("alice", "add", "Ward 7", "eve").succeeds();
+    String next = ward.read("alice", "Ward 7").getLast().get("conversation").asText();
+    ward.onCluster("down").succeeds();
+    String shard = "shard-" + ConversationId.parse(old).shard();
+    for (String node : NODES) {
+      Path replica = ward.dir().resolve(node).resolve("data").resolve(shard);
+      Files.move(replica, folder.resolve(node + "-lost-again"));
+      copy(folder.resolve(node + "-backup").resolve(shard), replica);
+    }
+    ward.up();
+
+    Typed read = ward.as("eve", "read", next).exitsWith(Exit.PENDING);
+
+    assertThat(read.err()).contains("MESSAGES MISSING: this continues " + old);
+    assertThat(read.out()).contains("we go on").doesNotContain("after the backup");
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path each : all.toList()) {
+        Files.copy(each, to.resolve(from.relativize(each)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
     }
   }
 

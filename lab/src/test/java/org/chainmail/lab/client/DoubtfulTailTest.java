@@ -8,6 +8,7 @@ import static org.chainmail.lab.client.Hospital.texts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
@@ -67,28 +68,50 @@ class DoubtfulTailTest {
         .contains("stop dose");
   }
 
-  /** Its log is the same whether or not the others had that entry, so a saved one stands in. */
   @Test
-  @KnownIssue(failsAt = "what the closed shard serves")
-  void whatABackupByTheLastReleaseHoldsUncommittedIsNot() throws IOException {
+  @KnownIssue(failsAt = "an order that only the backup ever held")
+  void whatABackupByTheLastReleaseHoldsUncommittedIsNot(@TempDir Path copies) throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Credentials bens = hospital.enrol("ben");
+    Credentials reader = hospital.enrol("ben");
     Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
-    saved(ward.send("give dose"));
-    ann.suspend();
+    saved(ward.send("admit"));
     Server leader = leaderOf(ward);
-    cluster.nodes().forEach(Server::stop);
-
+    Path backup = copies.resolve("backup");
+    List<Server> servers = Stream.concat(cluster.nodes().stream(), cluster.witnesses().stream()).toList();
+    servers.forEach(Server::pause);
+    for (Server server : servers) {
+      Hospital.eventually(() -> Disks.isStill(server.pid().orElseThrow()));
+      Disks.copy(server.dataDir(), copies.resolve(server.name()));
+    }
+    servers.forEach(Server::resume);
+    long index = saved(ward.send("give dose")).index();
+    ann.close();
+    servers.forEach(Server::kill);
     // Release 0.3.0 copied the whole log.
-    Disks.delete(replica(leader, ward).resolve("machine"));
-    Path state = replica(leader, ward).resolve("state");
+    Disks.copy(replica(leader, ward), backup);
+    Disks.delete(backup.resolve("machine"));
+    Path state = backup.resolve("state");
     Disk.write(
         state, Disk.read(state, ReplicaState.parser()).toBuilder().setRefilling(true).build());
+    // All else forgets that entry, as if it had never left the leader, and another takes its place.
+    for (Server server : servers) {
+      Disks.copy(copies.resolve(server.name()), server.dataDir());
+    }
+    cluster.start(servers);
+    cluster.awaitSettled();
+    Device ben = hospital.open(bens, new MemoryStore());
+    get(ben.conversation(ward.id()).catchUp());
+    assertThat(saved(ben.conversation(ward.id()).send("stop dose")).index()).isEqualTo(index);
+    ben.close();
 
-    assertThat(servedFrom(leader, ward, bens))
-        .as("what the closed shard serves")
-        .doesNotContain("give dose");
+    cluster.nodes().forEach(Server::stop);
+    Disks.copy(backup, replica(leader, ward));
+
+    List<String> served = servedFrom(leader, ward, reader);
+    assertThat(served).contains("admit");
+    assertThat(served).as("an order that only the backup ever held").doesNotContain("give dose");
   }
 
   private List<String> servedFrom(Server survivor, Conversation ward, Credentials reader)

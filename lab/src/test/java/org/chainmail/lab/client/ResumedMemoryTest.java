@@ -19,6 +19,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -104,28 +105,40 @@ class ResumedMemoryTest {
     assertIsNotSaved(give, ward);
   }
 
-  /** Their disks are then just those of replicas whose send was saved, so such a send stands in. */
   @Test
-  @KnownIssue(failsAt = "what the closed shard serves")
+  @KnownIssue(failsAt = "an order that had no receipt")
   void norIfTheyAllCrashBeforeTheyHaveMissedTheWitnesses() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Device ann = hospital.open(Hospital.withoutWitness(hospital.enrol("ann")), new MemoryStore());
-    Credentials bens = hospital.enrol("ben");
+    Credentials bens = Hospital.withoutWitness(hospital.enrol("ben"));
     Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    saved(ward.send("good morning"));
+    int shard = ward.id().shard();
     LodgedWord lostFuture = new LodgedWord(cluster, cluster.nodes().getFirst());
-    saved(ward.send("give dose"));
+    cluster.witnesses().forEach(Server::kill);
+    // A leader finds that it has no witness only by committing something.
+    Send give = ward.send("give dose");
+    eventually(() -> cluster.status().getShards(shard).getLeader().isEmpty());
+    assertThat(give.settled()).isNotDone();
     ann.suspend();
 
-    cluster.nodes().forEach(Server::stop);
-    lostFuture.lodge(ward.id().shard(), folder);
+    cluster.nodes().forEach(Server::kill);
+    for (Server node : cluster.nodes()) { // As if it had died before it could note that.
+      Path replica = node.dataDir().resolve("shard-" + shard);
+      Disk.write(
+          replica.resolve("state"),
+          ReplicaStore.readState(replica).toBuilder().clearReceiptsEndedAt().build());
+    }
+    cluster.start(cluster.witnesses());
+    lostFuture.lodge(shard, folder);
     cluster.start(cluster.nodes());
 
-    eventually(() -> cluster.awaitSettled().getShards(ward.id().shard()).getMayHaveLostData());
-    Device ben = hospital.open(Hospital.withoutWitness(bens), new MemoryStore());
+    eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
+    Device ben = hospital.open(bens, new MemoryStore());
     get(ben.conversation(ward.id()).catchUp());
-    assertThat(Hospital.texts(ben, ward))
-        .as("what the closed shard serves")
-        .doesNotContain("give dose");
+    List<String> served = Hospital.texts(ben, ward);
+    assertThat(served).contains("good morning");
+    assertThat(served).as("an order that had no receipt").doesNotContain("give dose");
   }
 
   private Conversation resumedWithoutWitnesses() throws IOException {

@@ -17,6 +17,6 @@ The marker for that at first passed for an applied entry, so a replica that had 
 
 **With three,** the third at first still got only a second. The model reuses an index then, if one of the other two has lost its disk. A node that has lost every link now goes by the rule of a restart, and hears its whole panel.
 So while a witness is dead, a node that loses the other two at once cannot lead until the dead one is back or replaced. Losing one server or one zone leaves every other node a link, and stops nothing.
-An independent check by a model showed that a silence of 13 s is such a loss (`NoWitnessTest` has the wait). Keeping a silent link open beside a new dial would spare that case, and was not tried.
+An independent check by a model showed that a silence of 13 s is such a loss, which was [mended later](bug-silence-made-nodes-wait-for-a-dead-witness.md).
 
 **Tests.** `WitnessRuleTest`, `ContinuityTest`, `ResumedMemoryTest.norIfTheyReachOnlyTheWitnessThatKnowsNothingOfIt`.

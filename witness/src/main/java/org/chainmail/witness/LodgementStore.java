@@ -163,8 +163,8 @@ final class LodgementStore {
   private void keep(LodgementFrame lodgement, String name, Connection from, long link)
       throws IOException {
     if (link < newestLinks.merge(name, link, Math::max)) {
-      // It was delayed, and would replace a later word.
-      from.close(new Disconnect(Disconnect.Reason.UNAVAILABLE, "the node has a newer link"));
+      // It was delayed, and would replace a later word. The pings behind it are still answered,
+      // which shows the node that this process has run on.
       return;
     }
     unwritten.put(name, lodgement.word());

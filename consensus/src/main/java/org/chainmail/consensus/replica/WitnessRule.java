@@ -57,6 +57,19 @@ public final class WitnessRule {
   }
 
   /**
+   * The same, for witnesses whose processes are known to have run on, and so to have forgotten
+   * nothing. It is enough that no receipt can have done without all of them.
+   */
+  public static boolean exposeAnyRollbackUnbroken(Set<String> unbroken, Panel panel) {
+    return meetEveryReceipt(unbroken, panel.getMembersList())
+        && (panel.getFormerCount() == 0 || meetEveryReceipt(unbroken, panel.getFormerList()));
+  }
+
+  private static boolean meetEveryReceipt(Set<String> some, List<String> members) {
+    return count(some, members) > members.size() - neededForReceipt(members);
+  }
+
+  /**
    * The panel that a restart may go by, given the changes that it was told of. A log may hold a
    * change that its replica never applied, and then only all of the present list will do.
    */

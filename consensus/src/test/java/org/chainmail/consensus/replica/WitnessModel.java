@@ -59,6 +59,7 @@ final class WitnessModel {
     LODGES_NO_CHANGE,
     IGNORES_LOST_LINKS,
     HEARS_ANY_TWO_AFTER_LOST_LINKS,
+    HEARS_ONE_THAT_RAN_ON,
     TAKES_ITS_LIST_FOR_THE_LATEST
   }
 
@@ -285,7 +286,7 @@ final class WitnessModel {
       reach(new World(crashed.restarted(), words, world.receipted, world.snapshot, world.wentBack));
     }
     if (isEnough(rules.enoughForReceipt, keepers, shard.applied)
-        && hasHeardEnoughSinceItsLinksBroke(shard)) {
+        && hasHeardEnoughSinceItsLinksBroke(world)) {
       int shared = Math.min(shard.log.size(), world.receipted.size());
       if (!shard.log.subList(0, shared).equals(world.receipted.subList(0, shared))) {
         violation = Optional.of("an index was given out twice in " + world);
@@ -298,8 +299,14 @@ final class WitnessModel {
   }
 
   /** A new process has lost no link, so old disks must be safe without this. */
-  private boolean hasHeardEnoughSinceItsLinksBroke(Shard shard) {
+  private boolean hasHeardEnoughSinceItsLinksBroke(World world) {
+    Shard shard = world.shard;
+    // Any witness may be found to have run on, but for one that was emptied.
+    Set<String> unbroken =
+        Sets.filter(shard.linked, it -> !(world.wentBack && rollback.emptiesAWitness() && it.equals("0")));
     return !rollback.resumes()
+        || WitnessRule.exposeAnyRollbackUnbroken(unbroken, shard.applied)
+        || (rules.flaws.contains(Flaw.HEARS_ONE_THAT_RAN_ON) && !unbroken.isEmpty())
         || (rules.flaws.contains(Flaw.HEARS_ANY_TWO_AFTER_LOST_LINKS) && shard.linked.size() >= 2)
         || rules.flaws.contains(Flaw.IGNORES_LOST_LINKS)
         || isEnough(WitnessRule::exposeAnyRollback, shard.linked, shard.applied);

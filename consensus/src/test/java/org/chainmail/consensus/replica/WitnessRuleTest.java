@@ -127,11 +127,22 @@ class WitnessRuleTest {
   }
 
   @Test
-  void resumedMemoryMustHearAllOfThreeSinceOneMayHaveLostItsDisk() {
+  void resumedMemoryMustHearAllOfThreeOrTwoThatRanOnSinceOneMayHaveLostItsDisk() {
     assertIsSafe(rules(THREE, THREE, RECEIPT, RESTART), Rollback.MEMORY_AND_ONE_WITNESS);
     assertReusesAnIndex(
         rules(THREE, THREE, RECEIPT, RESTART, Flaw.HEARS_ANY_TWO_AFTER_LOST_LINKS),
         Rollback.MEMORY_AND_ONE_WITNESS);
+  }
+
+  @Test
+  void modelFailsIfOneThatRanOnIsEnough() {
+    assertReusesAnIndex(
+        rules(THREE, THREE, RECEIPT, RESTART, Flaw.HEARS_ONE_THAT_RAN_ON), Rollback.MEMORY_AND_ONE_WITNESS);
+  }
+
+  @Test
+  void resumedMemoryEscapesNoWitnessThatRanOnAsAPanelOfThreeChanges() {
+    assertIsSafe(changing(List.of(THREE), THREE, List.of("1", "2")), Rollback.MEMORY_AND_ONE_WITNESS);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.saved;
 
 import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Send;
 import org.chainmail.cluster.LocalCluster;
@@ -17,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class NoWitnessTest {
+  private static final Duration LONGER_THAN_A_LINK_IS_TRUSTED = Duration.ofSeconds(15);
+
   @RegisterExtension final Hospital hospital = new Hospital();
 
   @ParameterizedTest
@@ -47,11 +51,32 @@ class NoWitnessTest {
     assertThat(saved(stop).index()).isEqualTo(first + 1);
   }
 
-  /** The nodes cannot tell this from having been resumed from snapshots. */
+  @Test
+  @Hospital.Witnesses(3)
+  void chatGoesOnWithoutADeadWitnessAfterTwoLongSilencesOfTheOtherTwo() throws InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    cluster.witnesses().getLast().kill();
+    try {
+      for (String order : List.of("give dose", "stop dose")) {
+        List<Runnable> thaws =
+            cluster.witnesses().subList(0, 2).stream().map(Standstill.FROZEN::strike).toList();
+        Send send = ward.send(order);
+        Thread.sleep(LONGER_THAN_A_LINK_IS_TRUSTED);
+        thaws.forEach(Runnable::run);
+
+        saved(send);
+      }
+    } finally {
+      cluster.witnesses().getLast().start();
+    }
+  }
+
+  /** The nodes cannot tell this from having been resumed while one of the two got an old disk. */
   @Test
   @Hospital.Witnesses(3)
   @KnownIssue(failsAt = "a send while two of three witnesses are up")
-  void chatGoesOnWithoutADeadWitnessAfterABreakFromTheOtherTwo() {
+  void chatGoesOnWithoutADeadWitnessAfterTheOtherTwoRestartAtOnce() {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
     cluster.witnesses().forEach(Server::kill);

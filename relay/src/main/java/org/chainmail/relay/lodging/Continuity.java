@@ -1,6 +1,6 @@
 package org.chainmail.relay.lodging;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,8 +13,22 @@ import java.util.Set;
  * between. A link that merely looks open shows nothing. For one thread.
  */
 final class Continuity {
+  /**
+   * About a snapshot that may have been resumed before a link began.
+   *
+   * @param unheard those that have not been heard since
+   * @param unbroken those that have, and that have run without a break since before it was taken
+   */
+  record Doubt(Set<String> unheard, Set<String> unbroken) {
+    Doubt joinedWith(Doubt other) {
+      return new Doubt(
+          Set.copyOf(Sets.intersection(unheard, other.unheard)),
+          Set.copyOf(Sets.union(unbroken, other.unbroken)));
+    }
+  }
+
   /** By the witness at the other end of each link, the oldest link first. */
-  private final Map<String, Set<String>> unheard = new LinkedHashMap<>();
+  private final Map<String, Doubt> doubts = new LinkedHashMap<>();
 
   private boolean hasHadALink;
 
@@ -22,34 +36,48 @@ final class Continuity {
   void onLinked(String witness, Collection<String> listed) {
     Set<String> others = new HashSet<>(hasHadALink ? listed : Set.of());
     others.remove(witness);
-    unheard.put(witness, others);
+    doubts.put(witness, new Doubt(Set.copyOf(others), Set.of()));
     hasHadALink = true;
   }
 
   void onUnlinked(String witness) {
-    unheard.remove(witness);
+    doubts.remove(witness);
+  }
+
+  /** Whether the process behind that link is older than every snapshot that is still in doubt. */
+  boolean isUnbroken(String witness) {
+    Doubt doubt = doubts.get(witness);
+    return doubt != null && (doubt.unheard.isEmpty() || doubt.unbroken.contains(witness));
+  }
+
+  /** Its link leads to the same process as an earlier one of which {@link #isUnbroken} was true. */
+  void onSameProcess(String witness) {
+    doubts.computeIfPresent(
+        witness, (_, doubt) -> doubt.joinedWith(new Doubt(doubt.unheard, Set.of(witness))));
   }
 
   /** Gives whether that was news. */
   boolean onAnswer(String witness) {
-    Set<String> own = unheard.get(witness);
+    Doubt own = doubts.get(witness);
     if (own == null) {
       return false;
     }
     boolean newer = false;
     boolean news = false;
-    for (var link : unheard.entrySet()) {
-      if (newer) {
-        news |= own.retainAll(link.getValue());
-        news |= link.getValue().retainAll(own);
+    for (var link : doubts.entrySet()) {
+      if (newer && !link.getValue().equals(own)) {
+        own = own.joinedWith(link.getValue());
+        link.setValue(own);
+        news = true;
       }
       newer |= link.getKey().equals(witness);
     }
+    doubts.put(witness, own);
     return news;
   }
 
   /** By each witness that is linked. */
-  Map<String, Set<String>> unheard() {
-    return Map.copyOf(Maps.transformValues(unheard, Set::copyOf));
+  Map<String, Doubt> doubts() {
+    return Map.copyOf(doubts);
   }
 }

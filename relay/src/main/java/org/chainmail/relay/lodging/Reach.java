@@ -3,12 +3,12 @@ package org.chainmail.relay.lodging;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.replica.WitnessRule;
+import org.chainmail.relay.lodging.Continuity.Doubt;
 
 /**
  * Which witnesses a node reaches at one moment, by address.
@@ -18,7 +18,7 @@ import org.chainmail.consensus.replica.WitnessRule;
  * @param listed with the members of panels that the list may be too old to hold
  * @param distanceNanos of those that answer now
  * @param answered those that have told what they hold since the node started
- * @param unheardBeside by each that answers now, those not heard since a break before its link
+ * @param doubts by each that answers now, about a break before its link
  * @param gone those that have not answered for some time
  */
 record Reach(
@@ -27,7 +27,7 @@ record Reach(
     List<String> listed,
     Map<String, Long> distanceNanos,
     Set<String> answered,
-    Map<String, Set<String>> unheardBeside,
+    Map<String, Doubt> doubts,
     Set<String> gone) {
   /** More than a witness in the same building takes to sync. */
   private static final long ANOTHER_SITE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -43,16 +43,22 @@ record Reach(
   boolean areEnoughForReceipt(Set<String> keepers, Panel panel) {
     return known
         && WitnessRule.standBehind(keepers, panel, listed)
-        && WitnessRule.exposeAnyRollback(heardBeside(keepers), panel, listed);
+        && wouldKnowIfResumed(keepers, panel);
   }
 
-  private Set<String> heardBeside(Set<String> keepers) {
+  private boolean wouldKnowIfResumed(Set<String> keepers, Panel panel) {
     Set<String> heard = new HashSet<>(keepers);
-    keepers.stream()
-        .map(unheardBeside::get)
-        .filter(Objects::nonNull)
-        .forEach(unheard -> heard.addAll(listedBut(unheard)));
-    return heard;
+    Set<String> unbroken = new HashSet<>();
+    for (String keeper : keepers) {
+      Doubt doubt = doubts.get(keeper);
+      if (doubt != null) {
+        heard.addAll(listedBut(doubt.unheard()));
+        unbroken.addAll(doubt.unbroken());
+      }
+    }
+    unbroken.retainAll(listed);
+    return WitnessRule.exposeAnyRollback(heard, panel, listed)
+        || WitnessRule.exposeAnyRollbackUnbroken(unbroken, panel);
   }
 
   boolean knowsListFor(Panel panel) {
@@ -64,7 +70,7 @@ record Reach(
       return this;
     }
     List<String> all = Stream.concat(listed.stream(), strangers.stream()).distinct().toList();
-    return new Reach(known, fresh, all, distanceNanos, answered, unheardBeside, gone);
+    return new Reach(known, fresh, all, distanceNanos, answered, doubts, gone);
   }
 
   boolean hasHeardEnough(Panel panel) {

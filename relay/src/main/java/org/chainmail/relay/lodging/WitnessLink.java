@@ -23,13 +23,15 @@ final class WitnessLink implements FrameHandler {
 
     void onPong(WitnessLink link);
 
+    /** It may be dead without its socket knowing, and is no longer to be used. */
+    void onSilent(WitnessLink link);
+
     /** It has been heard for the first time, or has ended. */
     void onChange(WitnessLink link);
   }
 
   private static final int STUCK_TICKS = 20;
 
-  /** A link that has owed an answer for this long may be dead without its socket knowing. */
   private static final int MOST_UNANSWERED_TICKS = 100;
 
   /** Each answer counts for one part in this many of the usual round trip. */
@@ -50,6 +52,9 @@ final class WitnessLink implements FrameHandler {
   private long kept;
   private int unansweredTicks;
   private int ticksSincePing;
+  private long pings;
+  private long pongs;
+  private long challenge = Long.MAX_VALUE;
   private long usualNanos;
   private long shortestNanos;
 
@@ -121,7 +126,7 @@ final class WitnessLink implements FrameHandler {
     unansweredTicks += unanswered.isEmpty() ? 0 : 1;
     ticksSincePing += ticksSincePing == 0 ? 0 : 1;
     if (silentTicks() > MOST_UNANSWERED_TICKS) {
-      end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
+      listener.onSilent(this);
     } else if (pings) {
       ping();
     }
@@ -130,12 +135,24 @@ final class WitnessLink implements FrameHandler {
   void ping() {
     if (connection != null && connection.isWritable()) {
       ticksSincePing = Math.max(1, ticksSincePing);
+      pings++;
       var _ = connection.channel().writeAndFlush(new PingWebSocketFrame());
     }
   }
 
+  /** Answers to earlier pings may still be on their way from a process that has since died. */
+  void challenge() {
+    challenge = pings + 1;
+    ping();
+  }
+
+  boolean hasMetChallenge() {
+    return pongs >= challenge;
+  }
+
   @Override
   public void onPong() {
+    pongs++;
     ticksSincePing = 0;
     listener.onPong(this);
   }

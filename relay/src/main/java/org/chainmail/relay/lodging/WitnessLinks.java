@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.chainmail.consensus.peer.Panel;
@@ -34,6 +35,10 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Words words;
   private final Runnable onNews;
   private final Map<String, WitnessLink> links = new HashMap<>();
+
+  /** Links that fell silent. One that answers again shows that its witness never restarted. */
+  private final Map<String, WitnessLink> former = new HashMap<>();
+
   private final Set<String> answered = new HashSet<>();
   private final Continuity continuity = new Continuity();
   private final Map<String, Integer> silentTicks = new HashMap<>();
@@ -77,6 +82,11 @@ final class WitnessLinks implements WitnessLink.Listener {
         link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
       }
     }
+    for (WitnessLink link : List.copyOf(former.values())) {
+      if (!listed.contains(link.address())) {
+        link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
+      }
+    }
     boolean pressing =
         !answered.containsAll(listed) || reach.live().size() < Math.min(2, listed.size());
     if (pressing || --ticksUntilDial <= 0) {
@@ -105,7 +115,7 @@ final class WitnessLinks implements WitnessLink.Listener {
             Maps.transformValues(
                 Maps.filterValues(links, WitnessLink::isLive), WitnessLink::shortestNanos)),
         Set.copyOf(answered),
-        continuity.unheard(),
+        continuity.doubts(),
         Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()));
   }
 
@@ -144,21 +154,48 @@ final class WitnessLinks implements WitnessLink.Listener {
 
   @Override
   public void onPong(WitnessLink link) {
-    if (!link.hasEnded() && continuity.onAnswer(link.address())) {
-      review();
+    String address = link.address();
+    if (link.equals(links.get(address))) {
+      if (continuity.onAnswer(address)) {
+        review();
+      }
+    } else if (link.hasMetChallenge() && former.remove(address, link)) {
+      continuity.onSameProcess(address);
+      all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
+      link.end(new Disconnect(Disconnect.Reason.CLOSED, "the node has a newer link"));
+    }
+  }
+
+  @Override
+  public void onSilent(WitnessLink link) {
+    WitnessLink useless = link;
+    if (continuity.isUnbroken(link.address())) {
+      useless = former.put(link.address(), link);
+    }
+    forget(link);
+    if (useless != null) {
+      useless.end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
     }
   }
 
   @Override
   public void onChange(WitnessLink link) {
-    if (!link.hasEnded()) {
+    if (link.hasEnded()) {
+      former.remove(link.address(), link);
+      forget(link);
+    } else {
       answered.add(link.address());
       continuity.onLinked(link.address(), counted.all());
+      Optional.ofNullable(former.get(link.address())).ifPresent(WitnessLink::challenge);
       all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
-    } else if (links.remove(link.address(), link) && link.isHeard()) {
+    }
+    review();
+  }
+
+  private void forget(WitnessLink link) {
+    if (links.remove(link.address(), link) && link.isHeard()) {
       continuity.onUnlinked(link.address());
       ticksUntilDial = 0;
     }
-    review();
   }
 }

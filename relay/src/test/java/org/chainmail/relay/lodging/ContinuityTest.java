@@ -22,7 +22,7 @@ class ContinuityTest {
     continuity.onLinked("a", LISTED);
     continuity.onAnswer("b");
 
-    assertThat(continuity.unheard().values()).hasSize(2).allMatch(Set::isEmpty);
+    assertThat(continuity.doubts().values()).hasSize(2).allMatch(it -> it.unheard().isEmpty());
   }
 
   @Test
@@ -38,7 +38,7 @@ class ContinuityTest {
         if (random.nextInt(12) == 0) { // Its links still look open.
           working.clear();
           heard.clear();
-        } else if (!continuity.unheard().containsKey(witness)) {
+        } else if (!continuity.doubts().containsKey(witness)) {
           continuity.onLinked(witness, LISTED);
           working.add(witness);
           heard.add(witness);
@@ -49,11 +49,62 @@ class ContinuityTest {
           continuity.onAnswer(witness);
         }
         for (String keeper : working) {
-          assertThat(Sets.union(continuity.unheard().get(keeper), heard))
+          assertThat(Sets.union(continuity.doubts().get(keeper).unheard(), heard))
               .as("seed %d", seed)
               .containsAll(LISTED);
         }
       }
     }
+  }
+
+  @Test
+  void noWitnessCountsAsUnbrokenThatRestartedAfterASnapshotWhichIsStillInDoubt() {
+    int counted = 0;
+    for (int seed = 0; seed < 2000; seed++) {
+      Random random = new Random(seed);
+      Continuity continuity = new Continuity();
+      LISTED.forEach(witness -> continuity.onLinked(witness, LISTED));
+      LISTED.forEach(continuity::onAnswer);
+      Set<String> working = new HashSet<>(LISTED);
+      Set<String> heard = new HashSet<>(LISTED);
+      Set<String> restarted = new HashSet<>();
+      Set<String> sameProcess = new HashSet<>(LISTED);
+      Set<String> formerLinks = new HashSet<>();
+      int resumedAt = random.nextInt(20);
+      for (int step = 0; step < 60; step++) {
+        String witness = LISTED.get(random.nextInt(LISTED.size()));
+        if (step == resumedAt) {
+          working.clear();
+          heard.clear();
+          restarted.clear();
+        } else if (random.nextInt(10) == 0) {
+          if (!heard.contains(witness)) { // Later, it has already told all that it knew.
+            restarted.add(witness);
+          }
+          List.of(working, sameProcess, formerLinks).forEach(it -> it.remove(witness));
+        } else if (!continuity.doubts().containsKey(witness)) {
+          continuity.onLinked(witness, LISTED);
+          List.of(working, sameProcess, heard).forEach(it -> it.add(witness));
+        } else if (random.nextInt(3) == 0) {
+          if (continuity.isUnbroken(witness) && sameProcess.contains(witness)) {
+            formerLinks.add(witness);
+          }
+          continuity.onUnlinked(witness);
+          working.remove(witness);
+        } else if (formerLinks.remove(witness)) {
+          continuity.onSameProcess(witness);
+        } else if (working.contains(witness)) {
+          continuity.onAnswer(witness);
+        }
+        if (step >= resumedAt && !heard.containsAll(LISTED)) {
+          for (String keeper : working) {
+            Set<String> unbroken = continuity.doubts().get(keeper).unbroken();
+            assertThat(Sets.difference(heard, restarted)).as("seed %d", seed).containsAll(unbroken);
+            counted += unbroken.size();
+          }
+        }
+      }
+    }
+    assertThat(counted).isPositive();
   }
 }

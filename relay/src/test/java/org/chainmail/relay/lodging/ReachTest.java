@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.replica.WitnessRule;
+import org.chainmail.relay.lodging.Continuity.Doubt;
 import org.junit.jupiter.api.Test;
 
 class ReachTest {
@@ -18,6 +19,13 @@ class ReachTest {
   void aNodeThatHadLostEveryLinkHearsItsWholePanelHoweverLongThatTakes() {
     assertThat(afterABreak(Set.of("c")).canLodge(PANEL)).isFalse();
     assertThat(afterABreak(Set.of()).canLodge(PANEL)).isTrue();
+  }
+
+  @Test
+  void unlessTwoOfThePanelHaveRunOn() {
+    assertThat(afterABreak(Set.of("c"), "a").canLodge(PANEL)).isFalse();
+    assertThat(afterABreak(Set.of("c"), "a", "b").canLodge(PANEL)).isTrue();
+    assertThat(afterABreak(Set.of("c"), "a", "b").canLodge(Panel.getDefaultInstance())).isFalse();
   }
 
   @Test
@@ -58,11 +66,12 @@ class ReachTest {
   }
 
   private static Reach reach(List<String> listed, Map<String, Long> live) {
-    return new Reach(true, true, listed, live, live.keySet(), Map.of("a", Set.of()), Set.of());
+    Map<String, Doubt> none = Map.of("a", new Doubt(Set.of(), Set.of()));
+    return new Reach(true, true, listed, live, live.keySet(), none, Set.of());
   }
 
-  private static Reach afterABreak(Set<String> unheard) {
-    return new Reach(
-        true, true, THREE, TWO_NEAR, Set.copyOf(THREE), Map.of("a", unheard), Set.of());
+  private static Reach afterABreak(Set<String> unheard, String... unbroken) {
+    Map<String, Doubt> doubts = Map.of("a", new Doubt(unheard, Set.of(unbroken)));
+    return new Reach(true, true, THREE, TWO_NEAR, Set.copyOf(THREE), doubts, Set.of());
   }
 }

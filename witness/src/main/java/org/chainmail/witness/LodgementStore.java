@@ -67,6 +67,7 @@ final class LodgementStore {
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> lastOpened = new HashMap<>();
   private final Map<String, Long> newestLinks = new HashMap<>();
   private final Map<String, ByteString> unwritten = new HashMap<>();
   private final Multiset<Connection> unanswered = LinkedHashMultiset.create();
@@ -123,7 +124,10 @@ final class LodgementStore {
     onDisk(() -> connection.send(all().setAcknowledges(true).build()));
     long link = ++links;
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
+    lastOpened.put(name, link);
     return new FrameHandler() {
+      private long toldAsOf = link;
+
       @Override
       public void onFrame(ByteBuf frame) throws Disconnect {
         ByteString bytes = ByteString.copyFrom(frame.nioBuffer());
@@ -134,6 +138,11 @@ final class LodgementStore {
         MalformedException.requireAtMost(
             frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
         LodgementFrame lodgement = LodgementFrame.decode(bytes);
+        // Another process of that name may have run meanwhile, and this one been resumed since.
+        if (toldAsOf < lastOpened.getOrDefault(name, link)) {
+          toldAsOf = links;
+          onDisk(() -> connection.send(all().build()));
+        }
         onDisk(() -> keep(lodgement, name, connection, link));
       }
 

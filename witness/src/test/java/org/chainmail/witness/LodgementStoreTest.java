@@ -120,6 +120,24 @@ class LodgementStoreTest {
     assertThat(talk(store).getFirst().getLodgementsList()).containsOnly(LAST);
   }
 
+  @Test
+  void aLinkThatOutlivedAnotherProcessOfItsNodeIsToldEveryWordBeforeItsNextAnswer()
+      throws IOException {
+    LodgementStore store = open();
+    EmbeddedChannel resumed = new EmbeddedChannel();
+    FrameHandler old = connect(store, resumed, node);
+    talk(store);
+    Certificate leader = Issuer.generate().newIdentity(Role.RELAY, "n2").certificate();
+    lodge(connect(store, new EmbeddedChannel(), leader), Care.SYNC, LAST);
+
+    lodge(old, Care.SYNC, FIRST);
+    lodge(old, Care.SYNC, FIRST);
+
+    List<Lodgements> said = saidOn(resumed);
+    assertThat(said).map(Lodgements::getAcknowledges).containsExactly(true, false, true, true);
+    assertThat(said.get(1).getLodgementsList()).containsExactly(LAST);
+  }
+
   private LodgementStore open() throws IOException {
     return new LodgementStore(
         folder.resolve("positions"),

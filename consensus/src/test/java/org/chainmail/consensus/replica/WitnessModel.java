@@ -303,7 +303,8 @@ final class WitnessModel {
     Shard shard = world.shard;
     // Any witness may be found to have run on, but for one that was emptied.
     Set<String> unbroken =
-        Sets.filter(shard.linked, it -> !(world.wentBack && rollback.emptiesAWitness() && it.equals("0")));
+        Sets.filter(
+            shard.linked, it -> !(world.wentBack && rollback.emptiesAWitness() && it.equals("0")));
     return !rollback.resumes()
         || WitnessRule.exposeAnyRollbackUnbroken(unbroken, shard.applied)
         || (rules.flaws.contains(Flaw.HEARS_ONE_THAT_RAN_ON) && !unbroken.isEmpty())

@@ -137,12 +137,14 @@ class WitnessRuleTest {
   @Test
   void modelFailsIfOneThatRanOnIsEnough() {
     assertReusesAnIndex(
-        rules(THREE, THREE, RECEIPT, RESTART, Flaw.HEARS_ONE_THAT_RAN_ON), Rollback.MEMORY_AND_ONE_WITNESS);
+        rules(THREE, THREE, RECEIPT, RESTART, Flaw.HEARS_ONE_THAT_RAN_ON),
+        Rollback.MEMORY_AND_ONE_WITNESS);
   }
 
   @Test
   void resumedMemoryEscapesNoWitnessThatRanOnAsAPanelOfThreeChanges() {
-    assertIsSafe(changing(List.of(THREE), THREE, List.of("1", "2")), Rollback.MEMORY_AND_ONE_WITNESS);
+    assertIsSafe(
+        changing(List.of(THREE), THREE, List.of("1", "2")), Rollback.MEMORY_AND_ONE_WITNESS);
   }
 
   @Test

@@ -79,7 +79,8 @@ class DoubtfulTailTest {
     saved(ward.send("admit"));
     Server leader = leaderOf(ward);
     Path backup = copies.resolve("backup");
-    List<Server> servers = Stream.concat(cluster.nodes().stream(), cluster.witnesses().stream()).toList();
+    List<Server> servers =
+        Stream.concat(cluster.nodes().stream(), cluster.witnesses().stream()).toList();
     servers.forEach(Server::pause);
     for (Server server : servers) {
       Hospital.eventually(() -> Disks.isStill(server.pid().orElseThrow()));

@@ -53,7 +53,8 @@ class NoWitnessTest {
 
   @Test
   @Hospital.Witnesses(3)
-  void chatGoesOnWithoutADeadWitnessAfterTwoLongSilencesOfTheOtherTwo() throws InterruptedException {
+  void chatGoesOnWithoutADeadWitnessAfterTwoLongSilencesOfTheOtherTwo()
+      throws InterruptedException {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
     cluster.witnesses().getLast().kill();

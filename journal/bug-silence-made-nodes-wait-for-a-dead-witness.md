@@ -18,6 +18,9 @@ Every receipt is held by one of any two members, so two such witnesses expose an
 **Left.** The wait stays if one of the two restarts while the other is out of reach, or if a cut lasts two minutes, when their kernels drop the old links (`NoWitnessTest`, expected to fail).
 The nodes then see just what they would had they been resumed, after a receipt on the dead witness and on one that has since got an old disk. `WitnessRuleTest` shows the index that going on would reuse.
 
+**A new key of the authority** has every server drop its links at once, and so causes that wait with no second fault. An independent check by a model showed it in three runs of three.
+No fix was attempted, and it has no test. A witness could keep its nodes' links until their new ones have begun.
+
 | Weighed, and not built | Why not |
 |---|---|
 | Compare the node's own ticks with a witness's clock | It only bounds how long the lost future was, and a receipt takes a millisecond |

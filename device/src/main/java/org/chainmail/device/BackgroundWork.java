@@ -321,6 +321,12 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
+  public void relist(Runnable then) {
+    parts.sync.onResync(List.of());
+    parts.readiness.whenCaughtUp(then);
+  }
+
+  @Override
   public Restoration restorer() {
     restoration =
         restoration == null

@@ -71,6 +71,9 @@ public final class ActiveConversation
     /** Whether the device has taken in all that the relay lists. */
     boolean isCaughtUp();
 
+    /** Runs once the relay has been asked for its list again, and that has been taken in. */
+    void relist(Runnable then);
+
     /** Hands back whatever the relay lacks of a restored conversation. */
     void offerLostEntries(ConversationId restored);
 
@@ -489,6 +492,11 @@ public final class ActiveConversation
         && !state.readsAll()
         && (!device.features().isCaughtUp()
             || state.parts().mayBeSeatedAfter(state.id(), state.user()));
+  }
+
+  @Override
+  public void onceSeatsAreListed(Runnable then) {
+    device.features().relist(then);
   }
 
   @Override

@@ -51,6 +51,9 @@ public final class Outbox {
     /** Whether the user may have a seat in a later part, which the device has yet to learn of. */
     boolean mayBeSeatedLater();
 
+    /** Runs once the device has asked the relay anew for its user's seats, and taken them in. */
+    void onceSeatsAreListed(Runnable then);
+
     /** Whether a message may cite these chunks here. If not, the outbox is woken later. */
     boolean hasFiles(List<Hash> chunks);
 

@@ -2,6 +2,7 @@ package org.chainmail.device.sending;
 
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
@@ -24,6 +25,14 @@ final class OutsiderCheck {
 
   /** Of the question to the relay, or 0 before it is asked. */
   private long ticket;
+
+  /** The last tickets for which the relay's list was asked for, and taken in. */
+  private long listAskedFor;
+
+  private long listedFor;
+
+  /** When a send first waited for lost entries that members could by then hand back. */
+  private OptionalLong awaitingSinceMillis = OptionalLong.empty();
 
   /** The answer may be older than these, whose author may have been added in between. */
   private final Set<SendId> queuedSinceAsked = new HashSet<>(0);
@@ -54,6 +63,8 @@ final class OutsiderCheck {
       ticket = gap.refresh();
     } else if (events.mayBeSeatedLater()) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
+    } else if (gap.isAnswered(ticket) && mayHaveSuccessor() && listedFor != ticket) {
+      askForList();
     } else if (gap.isAnswered(ticket) && gap.isLevel()) {
       outcomes.refuseAll(whyOut(), send -> !queuedSinceAsked.contains(send.id()));
       if (!queuedSinceAsked.isEmpty()) {
@@ -65,9 +76,32 @@ final class OutsiderCheck {
     }
   }
 
+  private boolean mayHaveSuccessor() {
+    return gap.isClosed() || state.isRestored();
+  }
+
+  /** This part's shard knows nothing of a seat in a later one, whose push may be late. */
+  private void askForList() {
+    long asked = ticket;
+    if (listAskedFor != asked) {
+      listAskedFor = asked;
+      events.onceSeatsAreListed(
+          () -> {
+            listedFor = asked;
+            task.in(0);
+          });
+    }
+  }
+
   /** The witness shows entries that may add the user again, and may never be handed back. */
   private void awaitLostAddition(Standing.Owed owed, Diversion diversion) {
-    long leftMillis = owed.sinceMillis() + Intake.OVERDUE_MILLIS - state.steps().wallMillis();
+    long now = state.steps().nowMillis();
+    awaitingSinceMillis = OptionalLong.of(awaitingSinceMillis.orElse(now));
+    // The debt can be much older than the restore's notice, before which nothing is handed back.
+    long waitedMillis =
+        Math.min(
+            now - awaitingSinceMillis.getAsLong(), state.steps().wallMillis() - owed.sinceMillis());
+    long leftMillis = Intake.OVERDUE_MILLIS - waitedMillis;
     if (leftMillis > 0) {
       task.in(leftMillis);
     } else {

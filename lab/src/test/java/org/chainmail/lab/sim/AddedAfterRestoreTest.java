@@ -97,6 +97,63 @@ class AddedAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void oneWhoReturnsIsNotRefusedWhileThePushOfHerSeatIsLate() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    restoreAndGoOn();
+    addUnannounced(nurse);
+
+    send(nurse, "noted");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(wordsOn(doctor)).containsExactly(ALLERGY, "we go on", "noted");
+  }
+
+  @Test
+  void norIsANewcomer() {
+    restoreAndGoOn();
+    SimulatedDevice agency = enrol("agency");
+    addUnannounced(agency);
+
+    send(agency, "noted");
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  /** Her device stays connected, and gets no word of it. */
+  private void addUnannounced(SimulatedDevice device) {
+    device.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Question.conversationIn(Lie.parse(bytes)).isPresent() ? List.of() : List.of(bytes));
+    add(device);
+    device.setLie(ServerRole.RELAY, List::of);
+    outcomes.clear();
+  }
+
+  @Test
+  void oneWhoseReturnWasLostWaitsForItHoweverLateTheRestoreIsAnnounced() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    suspend(nurse);
+    List<Long> backup = relay.backUp();
+    switchOff(doctor);
+    add(nurse);
+    switchOff(sister);
+    loseAllSince(backup);
+    outcomes.clear();
+    wake(nurse);
+    post(nurse, Content.of("noted"));
+    world.runFor(Duration.ofSeconds(30));
+
+    resume();
+    sister.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   void aDeviceThatHasYetToHearOfHerSeatReadsUnderTheOldId() {
     SimulatedDevice away = addedWhileAway(false);
 

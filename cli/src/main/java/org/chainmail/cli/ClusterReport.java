@@ -157,7 +157,8 @@ record ClusterReport(
     return new ClusterHealth(status);
   }
 
-  private String remedy() {
+  /** What the cluster waits for, with a line break before each. */
+  String remedy() {
     String outside =
         status.getWaitsFor().isEmpty()
             ? ""

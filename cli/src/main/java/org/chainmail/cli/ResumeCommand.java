@@ -41,7 +41,8 @@ final class ResumeCommand extends ClusterCommands.Change {
     ClusterStatus status = statusWhen(session, limit, ClusterStatus::getReady);
     if (!status.getReady()) {
       throw new CommandFailure(
-          "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");
+          "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'."
+              + new ClusterReport(status, List.of()).remedy());
     }
     try (AuthorityClient authority = connect(session.target())) {
       if (waiting(status, authority).isEmpty()) {

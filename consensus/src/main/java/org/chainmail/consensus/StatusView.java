@@ -71,7 +71,11 @@ final class StatusView {
         .setLacksRoom(Planner.lacksRoom(map, reports))
         .setReady(ready)
         .setPlaced(placed)
-        .setSettled(placed && isWell(map, reports, _ -> true) && !mayHoldRivals(map, reports))
+        .setSettled(
+            placed
+                && hasEveryReplica(map)
+                && isWell(map, reports, _ -> true)
+                && !mayHoldRivals(map, reports))
         .build();
   }
 
@@ -132,6 +136,11 @@ final class StatusView {
         && isWell(map, reports, reports::isUp)
         && map.getGroupsMap().values().stream().noneMatch(Groups::isMoving)
         && Planner.next(map, reports, _ -> Duration.ZERO).equals(map);
+  }
+
+  private static boolean hasEveryReplica(ClusterMap map) {
+    return map.getGroupsMap().values().stream()
+        .allMatch(placement -> placement.getVotersCount() >= map.getReplicas());
   }
 
   /** A replica that missed a restore thinks itself well until it hears from the present leader. */

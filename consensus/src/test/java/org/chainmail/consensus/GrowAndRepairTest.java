@@ -101,6 +101,29 @@ class GrowAndRepairTest {
   }
 
   @Test
+  void aShardThatIsAddedWhileOneOfThreeNodesIsDeadServesAndGetsItsThirdReplicaLater()
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 1)) {
+      TestNode dead = cluster.nodes.getLast();
+      List<TestNode> rest = cluster.without(dead);
+      dead.crash();
+      for (TestNode node : rest) {
+        await().until(() -> !node.status().getNodes(2).getUp());
+      }
+      run(cluster, ClusterCommand.newBuilder().setGrowToShards(2));
+      cluster.commit(1, "by two", rest);
+
+      dead.start();
+      await().until(() -> shardsOn(cluster.awaitSettled(), dead) == 2);
+      rest.getFirst().crash();
+      List<TestNode> later = cluster.without(rest.getFirst());
+      cluster.commit(1, "by the third", later);
+
+      cluster.awaitAgreement(1, later, List.of("by two", "by the third"));
+    }
+  }
+
+  @Test
   void damagedFilesGoOnceTheirShardIsWholeElsewhere() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(4, 1)) {
       List<TestNode> hosts = cluster.hostsOf(0, cluster.awaitSettled());

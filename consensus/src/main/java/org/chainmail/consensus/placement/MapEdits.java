@@ -1,5 +1,7 @@
 package org.chainmail.consensus.placement;
 
+import static java.util.function.Predicate.not;
+
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.chainmail.consensus.admin.Init;
@@ -91,21 +93,28 @@ public final class MapEdits {
     return (at < 0 ? map.toBuilder().addNodes(node) : map.toBuilder().setNodes(at, node)).build();
   }
 
+  /**
+   * A new shard starts only once all its voters answer, so it is given none that is down. It may
+   * lack one replica, which {@link Planner} adds later: its majority is then as large as ever.
+   */
   public static ClusterMap withShards(ClusterMap map, int total, List<String> usableNodes) {
     int current = Groups.shardCount(map);
     if (total == current) {
       return map;
     }
-    int most = Math.min(MAX_SHARDS, MAX_REPLICAS_A_NODE * usableNodes.size() / map.getReplicas());
+    int fewest = Math.max(1, map.getReplicas() - 1);
+    List<String> down = Groups.keepers(map).stream().filter(not(usableNodes::contains)).toList();
     require(
-        usableNodes.size() >= map.getReplicas(),
-        "new shards need " + map.getReplicas() + " nodes that are up");
+        usableNodes.size() >= fewest,
+        "new shards need %d nodes that are up. Start %s".formatted(fewest, String.join(", ", down)));
+    int voters = Math.min(map.getReplicas(), usableNodes.size());
+    int most = Math.min(MAX_SHARDS, MAX_REPLICAS_A_NODE * usableNodes.size() / voters);
     require(total >= 0 && total <= most, "these nodes can carry at most " + most + " shards");
     require(total > current, "there are already " + current + " shards, and none can be removed");
     ReplicaSpread spread = new ReplicaSpread(map);
     ClusterMap.Builder next = map.toBuilder();
     for (int shard = current; shard < total; shard++) {
-      next.putGroups(shard, newGroup(map, spread.place(map.getReplicas(), usableNodes)));
+      next.putGroups(shard, newGroup(map, spread.place(voters, usableNodes)));
     }
     return LeaderBalance.balance(next.build());
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Arrival;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
@@ -33,6 +34,7 @@ public final class Planner {
 
   /** Why a replica should move, most urgent first. */
   private enum Reason {
+    REPLICA_IS_LACKING,
     NODE_IS_LEAVING,
     ZONE_IS_SHARED,
     NODE_IS_BUSIER
@@ -166,6 +168,7 @@ public final class Planner {
     for (int group = Groups.META; group < map.getOpenShards(); group++) {
       Placement placement = map.getGroupsOrThrow(group);
       if (!Groups.isMoving(placement) && reports.leader(group).isPresent()) {
+        completion(group, spread, usable).ifPresent(moves::add);
         for (String from : placement.getVotersList()) {
           moveFrom(group, from, spread, usable).ifPresent(moves::add);
         }
@@ -173,6 +176,19 @@ public final class Planner {
     }
     return moves.stream()
         .min(Comparator.comparing(Move::reason).thenComparingInt(move -> -move.relief));
+  }
+
+  /** For a shard that was made while a node was down. */
+  private Optional<Move> completion(int group, ReplicaSpread spread, List<String> usable) {
+    List<String> voters = map.getGroupsOrThrow(group).getVotersList();
+    if (voters.size() >= map.getReplicas()) {
+      return Optional.empty();
+    }
+    return spread
+        .choose(voters, usable.stream().filter(node -> hasRoom(node, group)).toList())
+        .filter(to -> arrivalsAt(to) < MAX_ARRIVALS_A_NODE)
+        .map(to -> Stream.concat(voters.stream(), Stream.of(to)).toList())
+        .map(target -> new Move(group, target, Reason.REPLICA_IS_LACKING, 0));
   }
 
   private Optional<Move> moveFrom(

@@ -189,8 +189,8 @@ class PlannerTest {
         .hasMessageContaining("already 3 shards");
     assertThatThrownBy(() -> MapEdits.withShards(map, -1, nodes))
         .hasMessageContaining("at most 64");
-    assertThatThrownBy(() -> MapEdits.withShards(map, 4, nodes.subList(0, 2)))
-        .hasMessageContaining("3 nodes that are up");
+    assertThatThrownBy(() -> MapEdits.withShards(map, 4, nodes.subList(0, 1)))
+        .hasMessageContaining("2 nodes that are up. Start n1, n2");
     assertThatThrownBy(() -> MapEdits.withNode(map, spec(0, 3).toBuilder().setName("copy").build()))
         .hasMessageContaining("same address");
     assertThatThrownBy(() -> MapEdits.withNode(map, spec(5, 3).toBuilder().setName("N 5").build()))

@@ -56,7 +56,7 @@ public final class LabResultsBot {
       Conversation ward = device.conversation(ConversationId.parse(args[1]));
       ward.catchUp().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
       for (String line = in.readLine(); line != null; line = in.readLine()) {
-        allSaved &= line.isBlank() || post(ward, line, seen.add(line, 1));
+        allSaved &= line.isBlank() || post(device, ward, line, seen.add(line, 1));
       }
       Audience audience =
           ward.summary()
@@ -69,7 +69,7 @@ public final class LabResultsBot {
     System.exit(allSaved ? 0 : 1);
   }
 
-  private static boolean post(Conversation ward, String line, int timesBefore)
+  private static boolean post(Device device, Conversation ward, String line, int timesBefore)
       throws InterruptedException {
     List<String> fields = Splitter.on('|').trimResults().splitToList(line);
     if (fields.size() != 4 || line.indexOf(UNDECODED) >= 0) {
@@ -95,7 +95,12 @@ public final class LabResultsBot {
     try {
       // A result names its own patient, so it goes again if the conversation's has changed.
       do {
-        outcome = content.sendTo(ward, options.withId(id)).await(PATIENCE);
+        try {
+          outcome = content.sendTo(ward, options.withId(id)).await(PATIENCE);
+        } catch (ChainmailException e) {
+          // The id is this line's, though its post may have been erased, or worded otherwise.
+          outcome = device.outcome(id).join().orElseThrow(() -> e);
+        }
         id = id.next();
       } while (outcome.equals(new Outcome.Refused(Refusal.PATIENT_CHANGED)));
     } catch (ChainmailException | MalformedException e) {

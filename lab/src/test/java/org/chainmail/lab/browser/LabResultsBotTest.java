@@ -6,14 +6,19 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.cluster.JavaCommand;
 import org.chainmail.cluster.Launch;
 import org.chainmail.examples.LabResultsBot;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.Test;
 
 class LabResultsBotTest extends HospitalTest {
@@ -46,6 +51,27 @@ class LabResultsBotTest extends HospitalTest {
             Content.of("Bed 9: potassium 6.4 mmol/L").asUrgent(),
             Content.of("Bed 4: sodium 129 mmol/L (LL)").asUrgent(),
             Content.of("Bed 4: sodium 139 mmol/L"));
+  }
+
+  @Test
+  void aFlaggedResultThatTheLastReleasePostedWithoutItsFlagCountsAsSaved() throws Exception {
+    Clinician nurse = enrol("Ines Duarte");
+    Clinician bot = enrol("old-results", "Old results");
+    ConversationId ward = nurse.found("Ward 12", bot);
+    String cause = ward + "A1001|Bed 4|sodium 129 mmol/L|LL";
+    SendId id = SendId.startOf(Hash.digest(cause.getBytes(StandardCharsets.UTF_8)).bytes());
+    Conversation asBot = bot.device().conversation(ward);
+    asBot.catchUp().join();
+    assertThat(
+            Content.of("Bed 4: sodium 129 mmol/L")
+                .sendTo(asBot, SendOptions.DEFAULT.asFeed().withId(id))
+                .await(Duration.ofMinutes(1)))
+        .isInstanceOf(Outcome.Saved.class);
+    bot.close();
+
+    assertThat(run(bot.home(), ward))
+        .containsExactly(
+            "A1001 saved as #2", "A1002 saved as #3", "A1001 saved as #1", "A1001 saved as #4");
   }
 
   private List<String> run(Path home, ConversationId ward, String... encoding) throws Exception {

@@ -106,7 +106,8 @@ public final class MapEdits {
     List<String> down = Groups.keepers(map).stream().filter(not(usableNodes::contains)).toList();
     require(
         usableNodes.size() >= fewest,
-        "new shards need %d nodes that are up. Start %s".formatted(fewest, String.join(", ", down)));
+        "new shards need %d nodes that are up. Start %s"
+            .formatted(fewest, String.join(", ", down)));
     int voters = Math.min(map.getReplicas(), usableNodes.size());
     int most = Math.min(MAX_SHARDS, MAX_REPLICAS_A_NODE * usableNodes.size() / voters);
     require(total >= 0 && total <= most, "these nodes can carry at most " + most + " shards");

@@ -88,13 +88,15 @@ final class ObjectKeeper {
       return;
     }
     List<CompletableFuture<Void>> work = new ArrayList<>();
+    boolean hasMore = false;
     if (!batch.isCompletedExceptionally() && services.usesBucket() && bucket.mayDelete()) {
       long releasedBefore = services.earliestMillis() - bucket.keep().toMillis();
       sweep.releases(store, services.latestMillis()).forEach(it -> work.add(commit(log, it)));
-      ObjectSweep.deletions(store, releasedBefore).forEach(it -> work.add(delete(it, store, log)));
+      sweep.deletions(store, releasedBefore).forEach(it -> work.add(delete(it, store, log)));
       sweep.localChunks(store).forEach(it -> work.add(move(it, store, log)));
+      hasMore = sweep.isAmidDeletions();
     }
-    stepsToRest = work.isEmpty() ? STEPS_OF_REST : 0;
+    stepsToRest = work.isEmpty() && !hasMore ? STEPS_OF_REST : 0;
     batch = CompletableFuture.allOf(work.toArray(CompletableFuture[]::new));
   }
 

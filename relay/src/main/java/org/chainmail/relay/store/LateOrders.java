@@ -26,6 +26,20 @@ public final class LateOrders {
         .filter(_ -> erasedBefore(store, order.part()) < order.before());
   }
 
+  /** A restored part learns that a hold was lifted only from an order that came after it. */
+  static boolean mayBeHeld(ChainStore store, ConversationId part) {
+    Optional<LateErasure> order = of(store, part);
+    return (store.chain(part).state().access().charter().held()
+            && order.stream().allMatch(LateErasure::isInItsPart))
+        || holdOn(store, part)
+            .filter(hold -> order.stream().noneMatch(it -> follows(it.order(), hold)))
+            .isPresent();
+  }
+
+  private static boolean follows(LateErasure.Placed order, LateHold hold) {
+    return hold.isBefore(order.entry().header().conversation(), order.index());
+  }
+
   private static Optional<LateHold> holdOn(ChainStore store, ConversationId old) {
     return Optional.ofNullable(
             store.facts().get(Table.LATE_HOLD, Table.LATE_HOLD.key(old).toBytes()))

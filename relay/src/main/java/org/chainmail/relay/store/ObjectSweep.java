@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -86,25 +88,51 @@ public final class ObjectSweep {
         .toList();
   }
 
-  /** What to log once each object that was released before a time has been deleted. */
-  public static List<ObjectStep> deletions(ChainStore store, long releasedBeforeMillis) {
-    List<ByteString> oldest = new ArrayList<>();
-    store
-        .facts()
-        .scan(
-            Table.RELEASED_OBJECT,
-            Table.RELEASED_OBJECT.key().toBytes(),
-            (_, value) -> oldest.add(Protos.bytes(value)) && oldest.size() < STEP_RECORDS);
-    return StoredKeys.parseAll(ObjectStep.parser(), oldest).stream()
-        .filter(step -> step.getAtMillis() < releasedBeforeMillis)
+  /**
+   * What to log once each object that was released before a time has been deleted. Those under a
+   * legal hold stay, since the order to erase them may have been a thief's.
+   */
+  public List<ObjectStep> deletions(ChainStore store, long releasedBeforeMillis) {
+    List<ByteString> values = new ArrayList<>();
+    scan(store, Table.RELEASED_OBJECT, STEP_RECORDS, (_, value) -> values.add(Protos.bytes(value)));
+    List<ObjectStep> due =
+        StoredKeys.parseAll(ObjectStep.parser(), values).stream()
+            .filter(step -> step.getAtMillis() < releasedBeforeMillis)
+            .toList();
+    if (due.size() < values.size()) {
+      resumeAt.remove(Table.RELEASED_OBJECT); // The rest are younger still.
+    }
+    return due.stream()
+        .filter(
+            step ->
+                !LateOrders.mayBeHeld(
+                    store, Protos.conversation(step.getObject().getConversation())))
         .map(step -> step.toBuilder().setKind(ObjectStep.Kind.DELETED).build())
         .toList();
   }
 
+  /** Whether more are due than the last search saw, though all that it saw may have been held. */
+  public boolean isAmidDeletions() {
+    return resumeAt.containsKey(Table.RELEASED_OBJECT);
+  }
+
   private List<Found> next(ChainStore store, Table table, int most) {
+    List<Found> found = new ArrayList<>();
+    scan(
+        store,
+        table,
+        most,
+        (key, value) -> {
+          Hash digest = Hash.of(Arrays.copyOfRange(key, key.length - Hash.BYTES, key.length));
+          found.add(new Found(store.conversationAt(key, 1), digest, value));
+        });
+    return found;
+  }
+
+  private void scan(ChainStore store, Table table, int most, BiConsumer<byte[], byte[]> visitor) {
     byte[] all = table.key().toBytes();
     byte[] start = Objects.requireNonNullElse(resumeAt.remove(table), all);
-    List<Found> found = new ArrayList<>();
+    AtomicInteger seen = new AtomicInteger();
     store
         .facts()
         .scan(
@@ -112,13 +140,12 @@ public final class ObjectSweep {
             all,
             start,
             (key, value) -> {
-              if (found.size() == most) {
+              if (seen.getAndIncrement() == most) {
                 resumeAt.put(table, key);
                 return false;
               }
-              Hash digest = Hash.of(Arrays.copyOfRange(key, key.length - Hash.BYTES, key.length));
-              return found.add(new Found(store.conversationAt(key, 1), digest, value));
+              visitor.accept(key, value);
+              return true;
             });
-    return found;
   }
 }

@@ -57,7 +57,7 @@ class StoredObjectsTest {
     apply(op().setObjectStep(release));
 
     assertThat(store.objects().holds(id, SCAN)).isTrue();
-    assertThat(ObjectSweep.deletions(store, Long.MAX_VALUE)).isEmpty();
+    assertThat(new ObjectSweep().deletions(store, Long.MAX_VALUE)).isEmpty();
   }
 
   @Test

@@ -2,7 +2,12 @@ package org.chainmail.cli;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Version;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.chainmail.client.Message;
@@ -15,7 +20,8 @@ import org.chainmail.protocol.Hash;
 
 /**
  * Where an order to erase may end. A correction from a device that had missed another version takes
- * its file, patient or standing from that one, which must then stay too.
+ * its file, patient or standing from that one, which must then stay too. So must a correction of a
+ * message that is kept in an earlier part.
  */
 final class ErasureCut {
   private record Meaning(
@@ -31,34 +37,46 @@ final class ErasureCut {
     return message.content().flatMap(Content::corrects).isPresent();
   }
 
-  /** The highest index, up to the wanted one, that leaves every kept message as it reads now. */
-  static long atMost(long wanted, List<ConversationId> parts, List<Message> corrections) {
-    Corrections all = from(0, parts, corrections);
-    long cut = wanted;
+  /**
+   * For each part that is to be erased, the highest index, up to the wanted one, that leaves every
+   * kept message as it reads now.
+   *
+   * @param versions part by part, in order: every correction, and the first versions that they cite
+   */
+  static Map<ConversationId, Long> atMost(
+      Map<ConversationId, Long> wanted, List<ConversationId> parts, List<Message> versions) {
+    Corrections all = of(parts, versions);
+    Map<ConversationId, Long> cuts = new LinkedHashMap<>(wanted);
     while (true) {
-      long tried = cut;
-      Corrections kept = from(tried, parts, corrections);
+      Predicate<Message> isKept = it -> it.index() >= cuts.getOrDefault(it.conversation(), 0L);
+      Corrections kept = of(parts, versions.stream().filter(isKept).toList());
       Set<Hash> spoiled =
-          corrections.stream()
-              .filter(it -> it.index() >= tried && !meaningOf(it, kept).equals(meaningOf(it, all)))
+          versions.stream()
+              .filter(it -> isKept.test(it) && !meaningOf(it, kept).equals(meaningOf(it, all)))
               .map(it -> lineOf(it, all))
               .collect(Collectors.toSet());
-      OptionalLong needed =
-          corrections.stream()
-              .filter(it -> it.index() < tried && spoiled.contains(lineOf(it, all)))
-              .mapToLong(Message::index)
-              .max();
+      Optional<Message> needed =
+          versions.reversed().stream()
+              .filter(it -> !isKept.test(it) && spoiled.contains(lineOf(it, all)))
+              .findFirst();
       if (needed.isEmpty()) {
-        return cut;
+        return cuts;
       }
-      cut = needed.getAsLong();
+      cuts.put(needed.get().conversation(), needed.get().index());
     }
   }
 
-  private static Corrections from(
-      long index, List<ConversationId> parts, List<Message> corrections) {
+  /** The hashes of the versions that a correction names. */
+  static Stream<Hash> citedBy(Message correction) {
+    return correction.content().stream()
+        .flatMap(it -> Stream.concat(it.corrects().stream(), it.version().flatMap(Version::first).stream()))
+        .map(Citation::hash);
+  }
+
+  /** A first version is taken in only after a correction of it. */
+  private static Corrections of(List<ConversationId> parts, List<Message> versions) {
     Corrections known = new Corrections(parts, _ -> Optional.empty());
-    corrections.stream().filter(it -> it.index() >= index).forEach(known::add);
+    versions.reversed().forEach(known::add);
     return known;
   }
 

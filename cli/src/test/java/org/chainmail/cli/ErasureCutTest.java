@@ -2,7 +2,12 @@ package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.chainmail.protocol.Hash;
 import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Attachment;
@@ -18,29 +23,34 @@ class ErasureCutTest {
     int whole = 0;
     for (int seed = 0; seed < 6; seed++) {
       EditedWard ward = new EditedWard(seed);
-      List<Message> all =
-          ward.read().stream()
-              .map(EditedWard.Read::message)
-              .filter(it -> it.conversation().equals(ward.id))
-              .toList();
-      List<Message> corrections = all.stream().filter(ErasureCut::isCorrection).toList();
+      List<Message> all = ward.read().stream().map(EditedWard.Read::message).toList();
+      List<ConversationId> parts = all.stream().map(Message::conversation).distinct().toList();
+      Set<Hash> cited = all.stream().flatMap(ErasureCut::citedBy).collect(Collectors.toSet());
+      List<Message> versions =
+          all.stream().filter(it -> ErasureCut.isCorrection(it) || cited.contains(it.hash())).toList();
       for (Message first : all) {
-        long cut = ErasureCut.atMost(first.index(), List.of(ward.id), corrections);
-        List<Message> kept = all.stream().filter(it -> it.index() >= cut).toList();
+        Map<ConversationId, Long> onePart = Map.of(first.conversation(), first.index());
+        Map<ConversationId, Long> allBefore = new HashMap<>(onePart);
+        allBefore.putIfAbsent(parts.getFirst(), Long.MAX_VALUE);
+        for (Map<ConversationId, Long> wanted : List.of(onePart, allBefore)) {
+          Map<ConversationId, Long> cuts = ErasureCut.atMost(wanted, parts, versions);
+          List<Message> kept =
+              all.stream().filter(it -> it.index() >= cuts.getOrDefault(it.conversation(), 0L)).toList();
 
-        assertThat(reading(kept, kept, ward.id))
-            .as("seed %d, before %d", seed, first.index())
-            .isEqualTo(reading(kept, all, ward.id));
-        lowered += cut < first.index() ? 1 : 0;
-        whole += cut == first.index() ? 1 : 0;
+          assertThat(reading(kept, kept, parts))
+              .as("seed %d, before %s", seed, wanted)
+              .isEqualTo(reading(kept, all, parts));
+          lowered += cuts.equals(wanted) ? 0 : 1;
+          whole += cuts.equals(wanted) ? 1 : 0;
+        }
       }
     }
     assertThat(lowered).isPositive().isLessThan(whole);
   }
 
   private static List<List<Object>> reading(
-      List<Message> shown, List<Message> known, ConversationId ward) {
-    Corrections corrections = new Corrections(List.of(ward), _ -> Optional.empty());
+      List<Message> shown, List<Message> known, List<ConversationId> parts) {
+    Corrections corrections = new Corrections(parts, _ -> Optional.empty());
     known.forEach(corrections::add);
     return shown.stream()
         .map(

@@ -9,3 +9,5 @@
 **Left.** An S3 quota that refuses every write stops deletions too, until it is raised. `BucketFilesTest.anErasedFileLeaves…` shows that, and no fix was tried. A node that has just started cannot leave the mark by which it tells the bucket from a copy.
 
 **Test.** `BucketTest.nodesThatStartOnAFullFolderCanMakeRoom`.
+
+**The backup too.** Another such check found that a full backup folder let nothing expire, since reading its clock is a write. That object may now use the reserve (`BucketTest.aFullFolderStillTells…`).

@@ -10,6 +10,9 @@ import java.util.Optional;
  * and its failure names the bucket and the cause. Thread-safe.
  */
 public interface Bucket extends AutoCloseable {
+  /** An object that is written only to be dated by the bucket. */
+  String CLOCK = "clock/now";
+
   /** The time is by the bucket's own clock. */
   record Item(String key, long bytes, long writtenAtMillis) {
     public String name() {

@@ -22,8 +22,8 @@ record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
   @Override
   public void put(String key, byte[] content) throws IOException {
     Path file = pathOf(key);
-    // A node whose marks stood still could delete nothing, and so never make room.
-    if (!Marks.isKeyOfOne(key) && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
+    // A node that could not mark the folder, or read its clock, could never make room.
+    if (!Marks.isKeyOfOne(key) && !key.equals(CLOCK) && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
       throw new IOException(
           "%s is full: %d MiB of its disk are kept free".formatted(root, keptFreeBytes >> 20));
     }

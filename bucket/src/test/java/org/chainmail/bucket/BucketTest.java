@@ -125,6 +125,16 @@ class BucketTest {
   }
 
   @Test
+  void aFullFolderStillTellsTheTimeByWhichItsBackupExpires() throws IOException {
+    Bucket full = new FolderBucket(folder, Long.MAX_VALUE);
+
+    full.put(Bucket.CLOCK, new byte[1]);
+
+    assertThat(full.has(Bucket.CLOCK)).isTrue();
+    assertThatIOException().isThrownBy(() -> full.put("x", SMALL)).withMessageContaining("is full");
+  }
+
+  @Test
   void anothersDataIsLeftAlone() throws IOException {
     Bucket bucket = open(false);
     new Nodes(BucketUse.FILES, "Larkspur").startAll(bucket).tend(2).on("n1").put("x", SMALL);

@@ -42,7 +42,7 @@ public record BackupPlan(
 
   /** By the earlier of this host's clock and the bucket's, so that neither alone ages a backup. */
   long expiredBeforeMillis() throws IOException {
-    bucket.put(CLOCK_FOLDER + "now", new byte[1]);
+    bucket.put(Bucket.CLOCK, new byte[1]);
     long there =
         bucket.list(CLOCK_FOLDER).stream().mapToLong(Bucket.Item::writtenAtMillis).max().orElse(0);
     return Math.min(System.currentTimeMillis(), there) - keep.toMillis();

@@ -7,4 +7,4 @@ A replica believed a colleague's position without asking which bucket that was i
 Now a replica believes only colleagues whose [marks](bug-a-bucket-had-no-identity.md) it finds in its own bucket. The verdict lapses whenever a replica restarts, fails or passes over entries, and the backup is searched again at once.
 Looking up each piece that a colleague reports was rejected: a folder would be listed whole every two seconds.
 
-During an upgrade from 0.5.0, both releases send the log. The test is `ContinuousBackupTest.whatTheStatusCallsWholeRestores…`.
+During an upgrade from 0.5.0, both releases send the log. The test is `ContinuousBackupTest.whatTheStatusCallsWholeRestores…`, which moves, empties, swaps, robs and branches the bucket in a random order, and then restores it.

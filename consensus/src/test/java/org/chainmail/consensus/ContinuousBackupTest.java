@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -45,6 +47,7 @@ class ContinuousBackupTest {
   private static final int SMALL_LOG = 64 << 10;
   private static final Duration WEEK = Duration.ofDays(7);
   private static final Choice LONGEST = new Choice(Long.MAX_VALUE, StoredBackup.Take.LONGEST);
+  private static final Choice NEWEST = new Choice(Long.MAX_VALUE, StoredBackup.Take.NEWEST);
 
   @TempDir Path folder;
   private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
@@ -52,6 +55,7 @@ class ContinuousBackupTest {
   private TestCluster cluster;
   private Bucket bucket;
   private Path directory;
+  private Choice choice = Choice.NONE;
 
   @AfterEach
   void close() throws IOException {
@@ -121,7 +125,7 @@ class ContinuousBackupTest {
     await().until(() -> shard(Choice.NONE).verdict() == BackupVerdict.BRANCHED);
     loseEveryDisk();
 
-    assertThat(shard(new Choice(Long.MAX_VALUE, StoredBackup.Take.NEWEST)).lastIndex())
+    assertThat(shard(NEWEST).lastIndex())
         .isLessThan(30);
     restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
@@ -223,8 +227,8 @@ class ContinuousBackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void whatTheStatusCallsWholeRestoresThoughTheBucketIsMovedEmptiedSwappedAndRobbed(int seed)
+  @ValueSource(ints = {1, 2, 3})
+  void whatTheStatusCallsWholeRestoresThoughTheBucketIsMovedEmptiedSwappedBranchedAndRobbed(int seed)
       throws Throwable {
     Random random = new Random(seed);
     start(WEEK);
@@ -236,27 +240,53 @@ class ContinuousBackupTest {
                 () -> moveTheBackup(random),
                 () -> mountForAWhile(Files.createDirectory(folder.resolve("empty")), random),
                 () -> mountForAWhile(copyOfTheBucket(), random),
-                () -> losePiece(random)));
+                () -> losePiece(random),
+                () -> rehearseWhileStopped(random)));
     Collections.shuffle(mishaps, random);
 
     for (Executable mishap : mishaps) {
       mishap.execute();
       commit(2);
       long applied = cluster.leader(0).machines.get(0).appliedPosition();
-      await()
-          .until(() -> cluster.anyUp().status(), status -> isCalledWholeThrough(status, applied));
-      assertThat(shard(Choice.NONE).lastIndex()).isGreaterThanOrEqualTo(applied);
-      assertThat(shard(Choice.NONE).verdict()).isEqualTo(BackupVerdict.WHOLE);
+      ClusterStatus status =
+          await().until(() -> cluster.anyUp().status(), it -> isCalledCompleteThrough(it, applied));
+      // A second history is the one case in which the manual tells the operator to choose.
+      choice = Verdicts.of(status) == BackupVerdict.BRANCHED ? NEWEST : Choice.NONE;
+      assertThat(shard(choice).lastIndex()).isGreaterThanOrEqualTo(applied);
+      assertThat(shard(choice).verdict()).isEqualTo(BackupVerdict.WHOLE);
     }
     loseEveryDisk();
-    restore(Choice.NONE);
+    restore(choice);
     cluster.awaitAgreement(0, cluster.nodes, saved);
+    assertThat(cluster.anyUp().commands(0)).doesNotContain("rehearsed");
   }
 
-  private boolean isCalledWholeThrough(ClusterStatus status, long index) {
-    return Verdicts.of(status) == BackupVerdict.WHOLE
+  private boolean isCalledCompleteThrough(ClusterStatus status, long index) {
+    return List.of(BackupVerdict.WHOLE, BackupVerdict.BRANCHED).contains(Verdicts.of(status))
         && status.getShards(0).getBackupMap().values().stream()
             .allMatch(it -> it.getIndex() >= index && it.getProblem().isEmpty());
+  }
+
+  /** On the real bucket, and so it adds a history, which may be the longer. */
+  private void rehearseWhileStopped(Random random) throws IOException {
+    cluster.nodes.forEach(TestNode::crash);
+    Map<TestNode, Path> disks = new HashMap<>();
+    for (TestNode node : cluster.nodes) {
+      disks.put(node, node.copyDisk());
+    }
+    loseEveryDisk();
+    restore(choice);
+    cluster.awaitAgreement(0, cluster.nodes, saved);
+    for (int left = random.nextInt(1, 30); left > 0; left--) {
+      cluster.commit(0, "rehearsed");
+    }
+    awaitBackup();
+    cluster.nodes.forEach(TestNode::crash);
+    for (TestNode node : cluster.nodes) {
+      node.restoreDisk(disks.get(node));
+    }
+    cluster.nodes.forEach(TestNode::start);
+    cluster.awaitSettled();
   }
 
   private void moveTheBackup(Random random) throws IOException {
@@ -309,12 +339,11 @@ class ContinuousBackupTest {
     start(WEEK);
     byte[] rehearsed = "a trial user".repeat(30).getBytes(StandardCharsets.UTF_8);
     byte[] real = "a revocation".repeat(20).getBytes(StandardCharsets.UTF_8);
-    Choice newest = new Choice(Long.MAX_VALUE, StoredBackup.Take.NEWEST);
     for (byte[] content : List.of(rehearsed, real)) {
       Files.write(directory, content);
       await()
           .ignoreExceptions()
-          .until(() -> Arrays.equals(new StoredBackup(bucket, newest).directory(), content));
+          .until(() -> Arrays.equals(new StoredBackup(bucket, NEWEST).directory(), content));
     }
 
     assertThatThrownBy(() -> new StoredBackup(bucket, Choice.NONE).directory())

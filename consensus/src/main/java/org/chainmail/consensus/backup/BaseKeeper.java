@@ -107,12 +107,14 @@ final class BaseKeeper {
     long nextNanos = BackupPlan.nextSurvey(startNanos, plan.survey());
     Optional<History> history = survey.usable().endingAt(end);
     incomplete = history.isEmpty();
+    BackupVerdict found = survey.verdict(StoredBackup.Take.ONLY);
+    // A rehearsal's history looks like this one's own, until this one sends more.
+    boolean endsInALaterTerm =
+        found == BackupVerdict.WHOLE
+            && survey.taken(StoredBackup.Take.ONLY).end().getTerm() > end.getTerm();
     // A gap may lie past what this replica has yet seen to be sent.
-    boolean isSettled = !incomplete && end.getIndex() >= doubtedThrough;
-    verdict =
-        incomplete
-            ? BackupVerdict.GAP
-            : isSettled ? survey.verdict(StoredBackup.Take.ONLY) : BackupVerdict.UNCHECKED;
+    boolean isSettled = !incomplete && end.getIndex() >= doubtedThrough && !endsInALaterTerm;
+    verdict = incomplete ? BackupVerdict.GAP : isSettled ? found : BackupVerdict.UNCHECKED;
     surveyed = spells;
     dueNanos = System.nanoTime();
     if (history.isPresent()) {

@@ -23,7 +23,9 @@ record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
   public void put(String key, byte[] content) throws IOException {
     Path file = pathOf(key);
     // A node that could not mark the folder, or read its clock, could never make room.
-    if (!Marks.isKeyOfOne(key) && !key.equals(CLOCK) && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
+    if (!Marks.isKeyOfOne(key)
+        && !key.equals(CLOCK)
+        && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
       throw new IOException(
           "%s is full: %d MiB of its disk are kept free".formatted(root, keptFreeBytes >> 20));
     }

@@ -1,25 +1,25 @@
 package org.chainmail.cli;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
-import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -156,7 +156,9 @@ final class EraseCommand extends DeviceAction {
     }
     Map<ConversationId, Long> cuts =
         ErasureCut.atMost(
-            wanted, Lists.transform(parts, Conversation::id), withFirstVersions(parts, corrections));
+            wanted,
+            Lists.transform(parts, Conversation::id),
+            withFirstVersions(parts, corrections));
     for (Conversation part : parts) {
       long before = cuts.getOrDefault(part.id(), 0L);
       if (before < wanted.getOrDefault(part.id(), 0L)) {
@@ -197,7 +199,8 @@ final class EraseCommand extends DeviceAction {
     Set<Hash> cited = corrections.stream().flatMap(ErasureCut::citedBy).collect(Collectors.toSet());
     return messagesIn(
         parts,
-        it -> ErasureCut.isCorrection(it) || (it.content().isPresent() && cited.contains(it.hash())));
+        it ->
+            ErasureCut.isCorrection(it) || (it.content().isPresent() && cited.contains(it.hash())));
   }
 
   /**

@@ -1,20 +1,20 @@
 package org.chainmail.cli;
 
-import java.util.List;
-import java.util.Optional;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.chainmail.client.content.Citation;
-import org.chainmail.client.content.Version;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Version;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 
@@ -69,7 +69,10 @@ final class ErasureCut {
   /** The hashes of the versions that a correction names. */
   static Stream<Hash> citedBy(Message correction) {
     return correction.content().stream()
-        .flatMap(it -> Stream.concat(it.corrects().stream(), it.version().flatMap(Version::first).stream()))
+        .flatMap(
+            it ->
+                Stream.concat(
+                    it.corrects().stream(), it.version().flatMap(Version::first).stream()))
         .map(Citation::hash);
   }
 

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.chainmail.protocol.Hash;
-import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.Test;
 
 class ErasureCutTest {
@@ -27,7 +27,9 @@ class ErasureCutTest {
       List<ConversationId> parts = all.stream().map(Message::conversation).distinct().toList();
       Set<Hash> cited = all.stream().flatMap(ErasureCut::citedBy).collect(Collectors.toSet());
       List<Message> versions =
-          all.stream().filter(it -> ErasureCut.isCorrection(it) || cited.contains(it.hash())).toList();
+          all.stream()
+              .filter(it -> ErasureCut.isCorrection(it) || cited.contains(it.hash()))
+              .toList();
       for (Message first : all) {
         Map<ConversationId, Long> onePart = Map.of(first.conversation(), first.index());
         Map<ConversationId, Long> allBefore = new HashMap<>(onePart);
@@ -35,7 +37,9 @@ class ErasureCutTest {
         for (Map<ConversationId, Long> wanted : List.of(onePart, allBefore)) {
           Map<ConversationId, Long> cuts = ErasureCut.atMost(wanted, parts, versions);
           List<Message> kept =
-              all.stream().filter(it -> it.index() >= cuts.getOrDefault(it.conversation(), 0L)).toList();
+              all.stream()
+                  .filter(it -> it.index() >= cuts.getOrDefault(it.conversation(), 0L))
+                  .toList();
 
           assertThat(reading(kept, kept, parts))
               .as("seed %d, before %s", seed, wanted)

@@ -125,8 +125,7 @@ class ContinuousBackupTest {
     await().until(() -> shard(Choice.NONE).verdict() == BackupVerdict.BRANCHED);
     loseEveryDisk();
 
-    assertThat(shard(NEWEST).lastIndex())
-        .isLessThan(30);
+    assertThat(shard(NEWEST).lastIndex()).isLessThan(30);
     restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
     assertThat(cluster.anyUp().commands(0)).doesNotContain("by mistake");
@@ -228,8 +227,8 @@ class ContinuousBackupTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void whatTheStatusCallsWholeRestoresThoughTheBucketIsMovedEmptiedSwappedBranchedAndRobbed(int seed)
-      throws Throwable {
+  void whatTheStatusCallsWholeRestoresThoughTheBucketIsMovedEmptiedSwappedBranchedAndRobbed(
+      int seed) throws Throwable {
     Random random = new Random(seed);
     start(WEEK);
     commit(2);

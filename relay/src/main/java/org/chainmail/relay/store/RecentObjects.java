@@ -57,6 +57,9 @@ public record RecentObjects(ChainStore store) {
     List<Cited> held =
         read().stream()
             .filter(it -> objects.holds(store.conversation(it.founding), it.digest))
+            // Its write may have failed, and the device have sent it to the replicas instead.
+            .filter(
+                it -> store.chunks().chunk(store.conversation(it.founding), it.digest).isEmpty())
             .toList();
     return Stream.concat(
             held.stream().limit(1),

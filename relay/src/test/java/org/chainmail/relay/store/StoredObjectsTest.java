@@ -17,6 +17,7 @@ import org.chainmail.relay.command.BucketChunk;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.ObjectStep;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.wire.relay.PutChunk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,25 @@ class StoredObjectsTest {
 
     assertThat(store.objects().holds(id, SCAN)).isTrue();
     assertThat(new ObjectSweep().releases(store, 1)).isEmpty();
+  }
+
+  @Test
+  void aChunkThatWentToTheReplicasInsteadIsNotLookedForInTheBucket() {
+    byte[] chart = {1, 2, 3};
+    Hash digest = Hash.digest(chart);
+    apply(
+        op().setUser("alice")
+            .setBucketChunk(BucketChunk.newBuilder().setObject(store.objects().of(id, digest))));
+    apply(
+        op().setUser("alice")
+            .setChunk(
+                PutChunk.newBuilder()
+                    .setConversation(Protos.bytes(id))
+                    .setData(Protos.bytes(chart))));
+    Entry message = staff.message("alice", state(), "see the chart");
+    apply(op().setAppend(staff.run(state().head(), message).addChunks(Protos.bytes(digest))));
+
+    assertThat(new RecentObjects(store).lastSaved()).isEmpty();
   }
 
   private void upload() {

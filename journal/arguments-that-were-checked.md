@@ -1,15 +1,73 @@
 # Which arguments against a fix held
 
-A model that had not written them tried to refute the arguments that a known issue cannot be fixed. It only read, so each fix below is untried.
+Models that had not written them tried to refute the arguments that a known issue cannot be fixed. They only read the journal and the code, so no fix below was tried, unless its row says so.
+*Declined* means that a fix is known, and was left for its cost or because it needs a new format. Such an issue is not impossible to fix.
 
-| Issue | Verdict | The fix that was overlooked |
-|---|---|---|
-| [A namesake who is invited by login](bug-new-staff-numbers-half-used.md) | Unsound | `invite` has two meanings. Refuse it for a used login with no number, unless the operator says that it is the same person |
-| [An erasure that a lost hold forbade](what-a-restore-cannot-mend.md) | Unsound | Devices keep their copies for weeks. A restored part can stop serving at once, destroy only after those weeks, and serve again if the order is voided |
-| A key whose only holder is revoked | Unsound | Witnesses can store an epoch's wraps before its receipt, as they do a removal, and delete those of revoked devices |
-| A successor that a second restore displaced | Unsound | Show it as a marked part at a fixed place |
-| A removal that rolled-back witnesses forgot | Unsound | A witness can sign that it has kept one, and the author's device hand that back. That is a new format |
-| [Unsent text under a replaced spare key](bug-076-unsent-text-not-found.md) | Unsound, unless the user has no device | Seal it to the user's own devices too, or under the key of a conversation of one |
-| A message that only an offline device holds | Declined for its cost, not impossible | Lodge the ciphertext with the witnesses |
-| [A suspended tab](bug-013-suspended-tab.md) | Sound only for this store | A store with a fencing number, or a hidden tab that closes its handle while idle |
-| A send of unknown fate | Sound that it cannot be refused | Readers could fold two entries with one id, so that it could be sent again |
+## Unsound: a fix needs no new format
+
+| Issue | What was overlooked |
+|---|---|
+| [An honest erasure that no witness heard of](what-needs-a-new-format.md#what-only-a-witnesss-date-could-settle) | The leader holds it in time, and already [lodges removals and holds](bug-unposted-removal-was-undone.md) before their receipts. Lodge orders to erase too: add them to `LastingChange.isMadeBy`, and send them to `keepRuling` in `PartitionOwner.onLodged`. `SizesAtRestore` counts the receipts that this sets aside. The simulation has no lodgements, so cannot show it |
+| [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late |
+| An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold |
+| [A founder leaves out the order of service](bug-new-restore-forgets-seniority.md) | The new shard knows the level and reads each founding (`SuccessorClaims`). At level 3, devices can always state the order, and the leader turn away a new founding under a notice that does not. Members already reject a false order. It would then take a lying relay too |
+| [A revocation that is repeated without `--repeated`](bug-new-thief-stands-after-restore.md) | The default is the unsafe reading. For some days after a restore notice, `revoke` can refuse an older certificate until the operator says whether it is a repeat. A false answer, or a repeat before the notice, remains |
+| [A fast clock, and no authority](dates-in-doubt.md#a-fast-clock-and-no-authority) | `AuthorityClock` takes any jump for a possible sleep. Linux has a clock that counts sleep, so a device whose time was borne out since the boot can tell them apart. The argument holds for browsers, and for a clock that was fast from the start |
+| [Unsent text under a replaced spare key](bug-076-unsent-text-not-found.md) | Seal it to the user's own devices too, or under the key of a conversation of one. The reply, that every member has a conversation's key, does not meet that. It holds for a user with no device |
+
+## Declined for its cost
+
+| Issue | The fix, and the check |
+|---|---|
+| [A successor that a second restore displaced](what-needs-a-new-format.md#a-successor-that-a-second-restore-displaced) | Members can be shown it as a marked part, with no new format. Newcomers and erasures do need one |
+| [A copy repeats an erased message](what-needs-a-new-format.md#a-copy-of-a-folder-repeats-an-erased-message) | Sound that the copy cannot tell. But it knows that it has met erased entries of its own, and could hold back callers' ids until its operator lets it go on. That stops a feed, though not for good |
+| [A cancelled founding](what-needs-a-new-format.md#a-cancelled-founding-and-a-disk-that-is-rolled-back) | Sound that an offline refusal cannot be kept. A refusal that waits for a connection can, with a conversation of one or a new record |
+| [A forgery through a node that is cut off](bug-forgery-breaks-a-chain.md) | That node could refuse too. Only wards with a revocation that it lacks would wait. Sound for a node that lies |
+| [A resumed tail, after a crash in the first 2 s](bug-resumed-tail-outlived-a-restart.md) | Sound for the disks as they are written today. A sync before each receipt mends it unless the leader's disk is lost |
+| [A silent witness's crowd](bug-silent-witness-hid-a-fork.md) | A spare connection. The present fix missed the 15 s with 8,700 devices on a starved machine |
+| [A liar in a comparison](bug-056-member-causes-broken-link.md) | A joiner could read the chain from its start. Sound for a reader who is offline |
+| [A suspended tab](bug-013-suspended-tab.md) | Sound only for this store. Use one with a fencing number, or have a hidden tab close its handle while idle |
+| [A wait beside a dead witness](bug-resumed-memory-heard-one-of-two.md) | Sound once every link is gone. Keeping a silent link open would spare a short break |
+
+## Declined for a format
+
+[One page](what-needs-a-new-format.md) has most of the designs. No way was found with today's messages.
+
+| Issue | The check |
+|---|---|
+| A send of unknown fate | The conclusion holds, and so does the reply to an earlier check: folding two entries with one id breaks the order. One premise is too strong. Witnesses do hear of most heads before the receipt, by pledges, and of the shard's position always. But no receipt waits for a pledge, and a position names no conversation, so the three histories can still look alike |
+| A message or a file that only an offline device holds | Lodge the ciphertext with the witnesses |
+| A key whose only holder is revoked | Witnesses store an epoch's wraps before its receipt. Devices could keep others' wraps instead, but only those that are online |
+| A removal that rolled-back witnesses forgot, a former admin with a young witness, and a dismissed author's addition or title | A witness signs that it has kept the change |
+| A former admin removes the successor's admins. A revoked node key lengthens the old part | Each needs the witnesses' signed word on how the old part ended |
+| [A revoked device's last honest message, and a thief's two additions](bug-002-honest-messages-disowned.md) | Sound for today's messages. "No rule can" is too strong, since receipts that witnesses sign would date both |
+| [A former witness that was revoked](bug-delisted-witness-is-not-awaited.md) | A record of handovers would make the ward wait or warn. Nothing brings the removal back, since its last copy is gone |
+| [A tampered PC writes](bug-054-tampered-pc.md), or reads on | A key for each sign-in. Reading cannot be stopped without a phone at the sign-in |
+| [A modified member's heir or false hold](bug-055-modified-member.md), or her warning of a split | The designs narrow each. She could still repeat a hold that was lifted, or found a real rival |
+| [An audit proves an unreadable text](bug-057-audit-proves-the-unreadable.md) | It needs a verifiable random function |
+| [Two creations draw one term](bug-new-init-reopens-a-shard.md) | Terms have no room left, as `Lineage` shows. An id for each creation, in the log and in probes, would end it |
+| [A crossed acknowledgement that was erased](bug-new-erased-remark-is-crossed.md), and [a late receipt](dates-in-doubt.md) | A later reader holds nothing that tells. The order to erase could list the remarks, sealed, and a receipt could bear a time |
+| [A new device, one writer and no witness](bug-045-restored-ward-needs-the-witness.md) | Sound while she alone is online. Asking others is a new request |
+| [A call with no member online](bug-only-the-sender-could-state-a-call.md), [mutes](bug-old-mute-silences-an-unmuted-phone.md), [a copy of the share](bug-older-copy-takes-files-at-other-nodes.md), and [a full ward's keeper](bug-full-ward-has-no-keeper.md) | Each needs the message, object or rule that its page names |
+| [A dead third](dead-third.md) | Sound for whole sites. For two nodes, the panel could hold the pledges |
+
+## Sound
+
+| Issue | It rests on |
+|---|---|
+| [Nodes and witnesses are rolled back together](bug-026-rollback-without-witness.md) | Every disk is that of a power cut. The authority cannot help while chat must go on without it |
+| [A backup by 0.3.0](bug-142-uncommitted-tail.md) | It does not say what was committed, and must open whole |
+| [A hidden handover](bug-052-hidden-handover.md) or [revocation](bug-053-hidden-revocation.md) | The device reaches only the liar, and must work without the authority. The handover's two minutes are a choice of cost |
+| [A member vouches for a thief](bug-055-modified-member.md) | One liar decides either way |
+| [Rival admins](successors.md#rival-admins), and [a split by a restore](split-by-a-restore.md) | The shard cannot see who was an admin, and nothing online knows of the lost founding |
+| [A lifted hold that the witnesses lost too](bug-lifted-hold-returned.md) | Nothing online differs from a hold that stands. Not lifting it again later is a choice |
+| [One node closes a shard](bug-059-one-node-closes-a-shard.md) | Three replicas cannot outvote a liar |
+| [A lone doubter waits](bug-039-devices-differ-on-an-old-part.md) | Either other course lets one member oust or leak |
+| [A clock that is set back across a reboot](bug-clock-set-back-keeps-an-order-alive.md) | No send may expire early, and none may wait for the authority |
+| [A keeper with no device](bug-new-corrected-keeper-loses-wards.md), and [a thief's root](root-key.md) | No device holds the keys, and the thief gave the device all that it knows |
+
+## Fixed after a check
+
+| Issue | The fix that had been overlooked |
+|---|---|
+| [A namesake who is invited by login](bug-new-staff-numbers-half-used.md) | `invite` refuses a known login without its staff number or the operator's word |

@@ -10,4 +10,7 @@
 
 **Test.** `RestoredAuthorityTest`, `SalvageTest` and `AuthorityCommandsTest`.
 
-**Left.** Without the option nothing at the servers tells a repeat from a first revocation, and that test still fails as expected. What the departure did in between stays done: the returner is off their wards and rotas.
+**Left.** Without the option nothing at the servers tells a repeat from a first revocation, and that test still fails as expected. What the departure did in between stays done: the returner is off their wards and rotas. A test of the rota is expected to fail.
+
+**Designs, not tried.** When a device hands back the first revocation, witnesses and members have already agreed on a cut-off by the repeat. Undoing that needs a new signed record, which withdraws the dating.
+Taking every revocation for a repeat in the week after a restore needs none. But it would mark honest messages "do not act on it", and an authority does not know that its disk was rolled back.

@@ -37,6 +37,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
@@ -256,6 +257,36 @@ class RestoredAuthorityTest {
   @Test
   void soDoTheyIfTheFirstDeviceToConnectWasOffAtTheReturn() throws IOException {
     assertAReturnerStays(true);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the returner's rota")
+  void aReturnerKeepsTheRotaThatTheyWereGivenAgain() throws IOException {
+    Device stale = hospital.device("ann");
+    Device current = hospital.device("ben");
+    Certificate old = hospital.enrol("back").signer().certificate();
+    ListRole rota =
+        ListRole.newBuilder().setName("Surgery").addPeople("" + old.subject()).addPeople("" + current.user()).build();
+    hospital.order(authority -> authority.listRoles(List.of(rota)));
+    byte[] backup = Files.readAllBytes(file());
+    hospital.order(authority -> authority.revokeLeaver(old.subject()));
+    suspendOnceTold(old.id(), stale);
+    Order returns = Order.newBuilder().setUser(old.subject().name()).setReturning(true).build();
+    hospital.order(authority -> authority.draft(List.of(returns)).apply());
+    hospital.order(authority -> authority.listRoles(List.of(rota)));
+    Certificate last = hospital.enrol("last").signer().certificate();
+    hospital.order(authority -> authority.revoke(last.subject(), last.id()));
+    suspendOnceTold(last.id(), current);
+
+    restore(backup);
+
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      stale.resume();
+      eventually(() -> authority.person(old.subject()).orElseThrow().getLeft());
+      current.resume();
+      eventually(() -> !authority.person(old.subject()).orElseThrow().getLeft());
+      assertThat(authority.decrees().getRotasList()).map(it -> Rota.decode(it.toByteArray()).people()).as("the returner's rota").anyMatch(it -> it.contains(old.subject()));
+    }
   }
 
   private void assertAReturnerStays(boolean staleDeviceFirst) throws IOException {

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -21,10 +18,6 @@ import picocli.CommandLine.Model.OptionSpec;
 /** The launcher gives Java options of its own, under which every value must still be understood. */
 @Tag("release")
 class EveryOptionIT {
-  private static final Pattern EXAMPLE =
-      Pattern.compile("(?m)^(?:\\./)?chainmail (?!test|build|tune)(.*)");
-  private static final Pattern WORD = Pattern.compile("(?:\"[^\"]*\"|'[^']*'|\\S)+");
-
   @TempDir Path folder;
 
   @Test
@@ -37,7 +30,7 @@ class EveryOptionIT {
 
   @Test
   void everyExampleInTheManualIsUnderstood() throws IOException {
-    List<List<String>> examples = examples();
+    List<List<String>> examples = Manual.examples();
 
     assertThat(examples)
         .hasSizeGreaterThan(50)
@@ -101,24 +94,5 @@ class EveryOptionIT {
       case "UserId", "Path", "BucketAddress" -> "ada";
       default -> option.paramLabel().equals("A,B,C") ? "1,2,3" : "3";
     };
-  }
-
-  private static List<List<String>> examples() throws IOException {
-    StringBuilder manual = new StringBuilder(Files.readString(Path.of("../README.md")));
-    try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
-      for (Path page : pages) {
-        manual.append(Files.readString(page).replace("\\\n", ""));
-      }
-    }
-    return EXAMPLE.matcher(manual).results().map(it -> wordsOf(it.group(1))).distinct().toList();
-  }
-
-  private static List<String> wordsOf(String line) {
-    return WORD.matcher(line)
-        .results()
-        .map(MatchResult::group)
-        .takeWhile(word -> "#|<>&".indexOf(word.charAt(0)) < 0)
-        .map(word -> word.replaceAll("[\"']", ""))
-        .toList();
   }
 }

@@ -99,6 +99,11 @@ final class Typed {
     return lines().getFirst();
   }
 
+  @Override
+  public String toString() {
+    return String.join(" ", words);
+  }
+
   private static JsonNode parse(String line) {
     try {
       return JSON.readTree(line);

@@ -18,7 +18,7 @@ import org.chainmail.wire.Ports;
 /** A three-node cluster with enrolled users, driven only through the release's own launcher. */
 final class Ward implements AutoCloseable {
   /** Long enough for a failover on a busy machine. */
-  private static final String WAIT = "--wait=120";
+  static final String WAIT = "--wait=120";
 
   private static final Path LAUNCHER = Path.of(System.getProperty("release"), "chainmail");
 
@@ -93,7 +93,11 @@ final class Ward implements AutoCloseable {
 
   /** The locale is the hardest one for Unicode, and the home folder is the test's own. */
   Typed type(String... words) {
-    return run(Stream.concat(Stream.of(launcher.toString()), Stream.of(words)).toList());
+    return type(Map.of(), words);
+  }
+
+  Typed type(Map<String, String> variables, String... words) {
+    return run(Stream.concat(Stream.of(launcher.toString()), Stream.of(words)).toList(), variables);
   }
 
   /** A program that is given the launcher, and a device's folder, as its last arguments. */
@@ -102,9 +106,7 @@ final class Ward implements AutoCloseable {
   }
 
   Typed withPhrase(String phrase, String... words) {
-    return run(
-        Stream.concat(Stream.of(launcher.toString()), Stream.of(with(words, WAIT))).toList(),
-        Map.of("CHAINMAIL_PHRASE", phrase));
+    return type(Map.of("CHAINMAIL_PHRASE", phrase), with(words, WAIT));
   }
 
   private Typed run(List<String> words) {

@@ -266,7 +266,11 @@ class RestoredAuthorityTest {
     Device current = hospital.device("ben");
     Certificate old = hospital.enrol("back").signer().certificate();
     ListRole rota =
-        ListRole.newBuilder().setName("Surgery").addPeople("" + old.subject()).addPeople("" + current.user()).build();
+        ListRole.newBuilder()
+            .setName("Surgery")
+            .addPeople("" + old.subject())
+            .addPeople("" + current.user())
+            .build();
     hospital.order(authority -> authority.listRoles(List.of(rota)));
     byte[] backup = Files.readAllBytes(file());
     hospital.order(authority -> authority.revokeLeaver(old.subject()));
@@ -285,7 +289,10 @@ class RestoredAuthorityTest {
       eventually(() -> authority.person(old.subject()).orElseThrow().getLeft());
       current.resume();
       eventually(() -> !authority.person(old.subject()).orElseThrow().getLeft());
-      assertThat(authority.decrees().getRotasList()).map(it -> Rota.decode(it.toByteArray()).people()).as("the returner's rota").anyMatch(it -> it.contains(old.subject()));
+      assertThat(authority.decrees().getRotasList())
+          .map(it -> Rota.decode(it.toByteArray()).people())
+          .as("the returner's rota")
+          .anyMatch(it -> it.contains(old.subject()));
     }
   }
 

@@ -10,6 +10,8 @@ A second check showed that a device without the key saw no corrections, and eras
 
 **Cost.** It reads the messages that it keeps. Whatever follows the needed version stays until a later order.
 
-**Left.** `Conversation.eraseBefore` in Java orders exactly what it is given.
+**Programs.** The rule was at first in the command, so Java's `eraseBefore` still did the harm. It is now a condition of every order, which the device checks each time that it signs one (`ErasureLimits`).
+That also covers a correction that lands while the order waits, and one in a later part. The order is refused and not shortened, since "saved" would claim an erasure that was not ordered.
+`erasableBefore` gives a safe index, and `erase` uses it. An admin's later sends in that ward wait while her device reads, or fetches, what the order keeps.
 
-**Test.** `ErasureCutTest`.
+**Test.** `ErasureCutTest`, and `BucketFilesTest.aProgramsOrderToEraseSparesTheFileThatAKeptCorrectionTakesFromAnother`, which had been expected to fail.

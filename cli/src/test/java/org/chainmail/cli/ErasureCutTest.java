@@ -12,6 +12,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
+import org.chainmail.device.wards.ErasureCut;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package org.chainmail.client;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -254,7 +255,18 @@ public final class Conversation
         .contents();
   }
 
-  /** An admin's order that the relay may erase the bodies of the messages before an index. */
+  /**
+   * The highest index, up to the wanted one, that {@link #eraseBefore} can be given now. Empty if
+   * the device lacks a key, and so cannot tell.
+   */
+  public CompletableFuture<OptionalLong> erasableBefore(long wanted) {
+    return thread.ask((core, result) -> core.conversation(id).erasableBefore(wanted, result));
+  }
+
+  /**
+   * An admin's order that the relay may erase the bodies of the messages before an index. It is
+   * refused if a later message would then read differently: see {@link #erasableBefore}.
+   */
   public Send eraseBefore(long index) {
     return change(new Control.Erase(Protos.index(index)));
   }

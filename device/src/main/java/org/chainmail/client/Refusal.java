@@ -16,6 +16,8 @@ public enum Refusal {
   REMOVES_KEEPER("only the hospital can replace the records keeper"),
   NOT_THE_KEEPER("only the records keeper may do that"),
   ON_HOLD("a legal hold forbids erasure"),
+  ERASES_TOO_MUCH(
+      "a message that it would keep takes its file, patient or standing from one that it would erase, or this device lacks the key to tell"),
   SET_BY_ROTA(
       "the members of a conversation with an on-call role follow its rota: add anyone else as an admin"),
   DEVICE_REVOKED("this device is revoked"),
@@ -39,6 +41,7 @@ public enum Refusal {
   NO_LONGER_PRIVATE("it was for one colleague, and this is no longer a chat with them alone"),
   ROLE_ENDED("the role has been ended, so nobody is on call for it"),
   NOTICES_ONLY("a channel of notices takes nothing but notices, and keeps its title"),
+  POSTED_ALREADY("another of your devices has just posted that very notice"),
   ID_USED("another copy of this device had used its id for another message"),
   MAY_BE_A_REPEAT(
       "this device made the same change before its store was put back or rebuilt, perhaps under this id. If it is wanted again, ask under a new one"),

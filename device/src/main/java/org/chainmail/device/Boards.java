@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.client.content.Condition;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -158,25 +159,33 @@ public final class Boards {
       if (objection.isPresent()) {
         throw new MalformedException(objection.get());
       }
-      if (device.outcome(send).isPresent() || !isPostedIn(channel, id, notice)) {
-        sends.put(send, device.conversation(channel.id()));
+      ConversationCore to = device.conversation(channel.id());
+      if (device.outcome(send).isPresent() || !isPostedIn(to.history(), self, notice)) {
+        sends.put(send, to);
+      } else {
+        dismissTriesBefore(send, to, id);
       }
     }
     sends.forEach(
         (send, channel) -> {
-          tries(channel.id(), id).takeWhile(it -> !it.equals(send)).forEach(channel::dismiss);
+dismissTriesBefore(send, channel, id);
           markIfUnmarked(channel);
-          channel.send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
+          channel.requiring(new Condition.NotYetPosted()).send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
         });
     return List.copyOf(sends.keySet());
   }
 
+  private void dismissTriesBefore(SendId send, ConversationCore channel, SendId id) {
+    tries(channel.id(), id).takeWhile(it -> !it.equals(send)).forEach(channel::dismiss);
+  }
+
   /** As by an earlier sign-in at a shared PC, whose draft this one has. */
-  private boolean isPostedIn(Summary channel, SendId id, Payload notice) {
-    Message posted = noticesIn(channel).get(id);
-    return posted != null
-        && posted.author().equals(self)
-        && posted.payload().equals(Optional.of(notice));
+  static boolean isPostedIn(ConversationHistory channel, UserId author, Payload notice) {
+    return Content.in(notice)
+        .flatMap(Boards::idIn)
+        .map(noticesIn(channel)::get)
+        .filter(it -> it.author().equals(author) && it.payload().equals(Optional.of(notice)))
+        .isPresent();
   }
 
   /** The boards to which this device has already been asked to post under an id. */
@@ -340,9 +349,13 @@ public final class Boards {
   }
 
   private Map<SendId, Message> noticesIn(Summary channel) {
+    return noticesIn(device.conversation(channel.id()).history());
+  }
+
+  private static Map<SendId, Message> noticesIn(ConversationHistory channel) {
     Map<SendId, Message> byId = new HashMap<>();
-    for (ConversationId id : device.conversation(channel.id()).history().parts()) {
-      ConversationHistory part = device.conversation(id).history();
+    for (ConversationId id : channel.parts()) {
+      ConversationHistory part = channel.of(id);
       Summary held = part.summary();
       for (Message message :
           Item.messagesIn(

@@ -54,6 +54,14 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
                   state.view().access().isMember(colleague)
                       && Partners.evenIfLocked(state).equals(Optional.of(colleague)));
       case Condition.NoRepeat _ -> isNoRepeat(send, state);
+      case Condition.SparesTheRest(Place cut) ->
+          parts.erasureLimits.get().isSafe(cut.part(), cut.index());
+      case Condition.NotYetPosted _ ->
+          state.view().shown() < state.view().head().index()
+              ? Optional.empty()
+              : Optional.of(
+                  !(send.intent() instanceof Outgoing.Post post
+                      && Boards.isPostedIn(new ConversationHistory(state.id(), parts), parts.user(), post.payload())));
       case Condition.OnCall(UserId role) ->
           Optional.of(
               parts.decrees.rota(role).isEmpty()

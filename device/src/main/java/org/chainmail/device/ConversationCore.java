@@ -1,5 +1,7 @@
 package org.chainmail.device;
 
+import org.chainmail.client.content.Place;
+import java.util.OptionalLong;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -365,12 +367,25 @@ public final class ConversationCore {
   /** Posts an entry that is no message. */
   public void change(Control control, SendId send, SendWatcher watcher) {
     Seats.requireValid(control);
+    if (!(control instanceof Control.Erase(long before))) {
+      enqueue(new Outgoing.Change(control), send, watcher);
+      return;
+    }
+    ConversationState part = active().state;
     Control meant =
-        control instanceof Control.Erase(long before) && active().state.isRestored()
-            ? new Control.EraseEarlier(
-                id, Math.min(before, active().state.view().head().index() + 1))
+        part.isRestored()
+            ? new Control.EraseEarlier(id, Math.min(before, part.view().head().index() + 1))
             : control;
-    enqueue(new Outgoing.Change(meant), send, watcher);
+    requiring(new Condition.SparesTheRest(new Place(id, before)))
+        .enqueue(new Outgoing.Change(meant), send, watcher);
+  }
+
+  /**
+   * The highest index, up to the wanted one, before which this part can be erased without changing
+   * how a later message reads. Empty if the device lacks a key, and so cannot tell.
+   */
+  public void erasableBefore(long wanted, Callback<OptionalLong> result) {
+    parts.erasureLimits.get().find(id, wanted, result);
   }
 
   /**
@@ -418,7 +433,8 @@ public final class ConversationCore {
                 it ->
                     it instanceof Condition.Titled
                         || it instanceof Condition.About
-                        || it instanceof Condition.NoRepeat)
+                        || it instanceof Condition.NoRepeat
+ || it instanceof Condition.SparesTheRest)
             .toList();
     if (!isMisused(send, intent, watcher)) {
       holding(send).outbox().enqueue(send, intent, binding, SendOptions.DEFAULT.expiry(), watcher);

@@ -92,6 +92,7 @@ final class DeviceParts {
   final WardParts wardParts;
   final Attention attention = new Attention(this);
   final Unwoken unwoken = new Unwoken(this);
+  final Supplier<ErasureLimits> erasureLimits = Suppliers.memoize(() -> new ErasureLimits(this));
   private final AuthorityQuestions authority;
 
   DeviceParts(Setup setup, Host host) {

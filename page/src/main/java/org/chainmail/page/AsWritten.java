@@ -1,5 +1,6 @@
 package org.chainmail.page;
 
+import org.chainmail.device.Boards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,9 @@ final class AsWritten {
         && content.patient().isEmpty()
         && session.device().level().isAtLeast(Level.TWO)) {
       conditions.add(new Condition.About(Optional.empty()));
+    }
+    if (Boards.idIn(content).isPresent()) {
+      conditions.add(new Condition.NotYetPosted());
     }
     return conversation.requiring(conditions).send(content.toPayload(), options, SendWatcher.NONE);
   }

@@ -23,7 +23,7 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
 
   void addTo(Routes routes) {
     routes.add("GET boards", this::list);
-    routes.add("POST notices", this::post);
+    routes.add("POST notices", this::postOnceCaughtUp);
     routes.add("POST notice-count", this::count);
     routes.post("acknowledge-notices", this::acknowledge);
   }
@@ -49,25 +49,26 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
   }
 
   /** Only a device that has caught up knows every channel. */
-  private void post(Call call) {
+  private void postOnceCaughtUp(Call call) {
     session.requireOnline();
     Fields asked = call.request().json();
     session
         .device()
-        .catchUp(
-            call.then(
-                _ ->
-                    awaitReceipts(
-                        boards()
-                            .post(
-                                boardIn(asked), SendId.parse(asked.text("id")), asked.text("text")),
-                        call,
-                        call.whenSaved(call::answer))));
+        .catchUp(call.then(_ -> awaitReceipts(asked, post(asked), call, call.whenSaved(call::answer))));
   }
 
-  private void awaitReceipts(List<SendId> sends, Call call, Callback<Boolean> saved) {
+  private List<SendId> post(Fields asked) {
+    return boards().post(boardIn(asked), SendId.parse(asked.text("id")), asked.text("text"));
+  }
+
+  private void awaitReceipts(Fields asked, List<SendId> sends, Call call, Callback<Boolean> saved) {
     List<Outcome> outcomes =
         sends.stream().map(it -> session.device().outcome(it).orElse(Outcome.PENDING)).toList();
+    if (outcomes.contains(new Outcome.Refused(Refusal.POSTED_ALREADY))) {
+      // A repeat leaves those channels out.
+      call.after(LOOK_AGAIN, () -> awaitReceipts(asked, post(asked), call, saved));
+      return;
+    }
     for (Outcome outcome : outcomes) {
       if (outcome instanceof Outcome.Refused(Refusal why)) {
         throw Problem.unavailable(
@@ -78,7 +79,7 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
     if (outcomes.stream().allMatch(it -> it instanceof Outcome.Saved)) {
       saved.accept(true);
     } else {
-      call.after(LOOK_AGAIN, () -> awaitReceipts(sends, call, saved));
+      call.after(LOOK_AGAIN, () -> awaitReceipts(asked, sends, call, saved));
     }
   }
 

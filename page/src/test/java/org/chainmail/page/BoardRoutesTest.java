@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BoardRoutesTest {
+  private static final Board BOARD = Board.named("All staff", new SendId(1, 1));
+
   private final PageWard hospital = new PageWard();
   private final StayStore store = new StayStore();
   private User matron = hospital.enrol("matron", store);
@@ -20,8 +22,7 @@ class BoardRoutesTest {
 
   @BeforeEach
   void seat() {
-    String title = Board.named("All staff", new SendId(1, 1)).titleOf(1);
-    channel = hospital.found(title, matron, nurse).toString();
+    channel = hospital.found(BOARD.titleOf(1), matron, nurse).toString();
     matron.waitForAnswers(Duration.ofSeconds(20));
   }
 
@@ -52,6 +53,25 @@ class BoardRoutesTest {
 
     assertThat(post()).isEqualTo("true");
     assertThat(nurse.texts()).containsExactly("Lifts are out");
+  }
+
+  @Test
+  void norIfTheFirstLandsOnlyOnceTheOtherHasQueuedItsOwn() {
+    StayStore nextStore = new StayStore();
+    User next = hospital.enrol("matron", nextStore);
+    hospital.pass(Duration.ofSeconds(20));
+    next.cutOff();
+    next.inStep(
+        (device, _) -> device.boards().post(BOARD, SendId.parse(WritingTest.id(1)), "Lifts are out"));
+    post();
+    next.reconnect();
+    hospital.pass(Duration.ofSeconds(30));
+    matron = next;
+    matron.waitForAnswers(Duration.ofSeconds(20));
+
+    assertThat(post()).isEqualTo("true");
+    assertThat(nurse.texts()).containsExactly("Lifts are out");
+    assertThat(nextStore.openSends()).isEmpty();
   }
 
   private String post() {

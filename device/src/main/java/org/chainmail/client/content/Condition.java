@@ -39,9 +39,15 @@ public sealed interface Condition {
   /** For a change whose id its caller chose: no other copy of the device may have made it. */
   record NoRepeat() implements Condition {}
 
+  /** For a notice: no other device of its author has posted it in this channel. */
+  record NotYetPosted() implements Condition {}
+
+  /** To erase a part before this place changes how no later message reads. */
+  record SparesTheRest(Place cut) implements Condition {}
+
   /** Whether it depends on versions of a message, so that earlier sends must land first. */
   default boolean isOfVersions() {
-    return this instanceof Stands || this instanceof StillAbout;
+    return this instanceof Stands || this instanceof StillAbout || this instanceof SparesTheRest;
   }
 
   /**
@@ -60,6 +66,8 @@ public sealed interface Condition {
       case ChatWith _ -> Refusal.NO_LONGER_PRIVATE;
       case OnCall _ -> Refusal.ROLE_ENDED;
       case NoRepeat _ -> Refusal.MAY_BE_A_REPEAT;
+      case NotYetPosted _ -> Refusal.POSTED_ALREADY;
+      case SparesTheRest _ -> Refusal.ERASES_TOO_MUCH;
       case Stands _, StillAbout _ -> Refusal.CORRECTED_SINCE;
     };
   }
@@ -71,6 +79,11 @@ public sealed interface Condition {
       case ChatWith(UserId colleague) -> out.u8(2).name(colleague.name());
       case OnCall(UserId role) -> out.u8(3).name(role.name());
       case NoRepeat _ -> out.u8(6);
+      case NotYetPosted _ -> out.u8(8);
+      case SparesTheRest(Place cut) -> {
+        cut.write(out.u8(7));
+        yield out;
+      }
       case Stands(Place place, Hash version, List<SendId> alsoSeen) -> {
         place.write(out.u8(4));
         yield out.hash(version).list(alsoSeen, SendId::write);
@@ -93,6 +106,8 @@ public sealed interface Condition {
               Place.read(in), in.hash(), in.list(id -> SendId.startOf(id.raw(SendId.BYTES))));
       case 5 -> new StillAbout(Place.read(in), in.hash(), in.optional(Patient::read));
       case 6 -> new NoRepeat();
+      case 7 -> new SparesTheRest(Place.read(in));
+      case 8 -> new NotYetPosted();
       default -> throw in.malformed("has an unknown condition");
     };
   }

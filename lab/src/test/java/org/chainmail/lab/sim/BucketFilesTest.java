@@ -3,6 +3,8 @@ package org.chainmail.lab.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.client.Refusal;
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -312,7 +314,6 @@ class BucketFilesTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "the chart that stands")
   void aProgramsOrderToEraseSparesTheFileThatAKeptCorrectionTakesFromAnother() {
     Ward it = Ward.withBucket();
     SimulatedDevice phone = it.enrol("doctor");
@@ -325,8 +326,14 @@ class BucketFilesTest {
     it.wake(phone);
     assertThat(it.wordsOn(it.nurse)).last().asString().contains("bed 4");
 
-    it.change(it.sister, new Control.Erase(it.messagesOn(it.nurse, it.ward).getLast().index()));
+    long last = it.messagesOn(it.nurse, it.ward).getLast().index();
 
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(last)))
+        .isEqualTo(new Outcome.Refused(Refusal.ERASES_TOO_MUCH));
+    OptionalLong limit =
+        it.await(it.sister, (core, result) -> core.conversation(it.ward).erasableBefore(last, result));
+    assertThat(limit).hasValue(last - 1);
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(last - 1))).isInstanceOf(Outcome.Saved.class);
     assertThat(it.tryDownload(replacement)).as("the chart that stands").isInstanceOf(byte[].class);
   }
 

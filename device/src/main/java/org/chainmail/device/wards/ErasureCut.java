@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.device.wards;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.chainmail.protocol.Hash;
  * its file, patient or standing from that one, which must then stay too. So must a correction of a
  * message that is kept in an earlier part.
  */
-final class ErasureCut {
+public final class ErasureCut {
   private record Meaning(
       Optional<List<Hash>> file,
       Optional<Patient> patient,
@@ -33,7 +33,7 @@ final class ErasureCut {
 
   private ErasureCut() {}
 
-  static boolean isCorrection(Message message) {
+  public static boolean isCorrection(Message message) {
     return message.content().flatMap(Content::corrects).isPresent();
   }
 
@@ -43,7 +43,7 @@ final class ErasureCut {
    *
    * @param versions part by part, in order: every correction, and the first versions that they cite
    */
-  static Map<ConversationId, Long> atMost(
+  public static Map<ConversationId, Long> atMost(
       Map<ConversationId, Long> wanted, List<ConversationId> parts, List<Message> versions) {
     Corrections all = of(parts, versions);
     Map<ConversationId, Long> cuts = new LinkedHashMap<>(wanted);
@@ -67,7 +67,7 @@ final class ErasureCut {
   }
 
   /** The hashes of the versions that a correction names. */
-  static Stream<Hash> citedBy(Message correction) {
+  public static Stream<Hash> citedBy(Message correction) {
     return correction.content().stream()
         .flatMap(
             it ->

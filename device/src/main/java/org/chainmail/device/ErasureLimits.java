@@ -1,0 +1,161 @@
+package org.chainmail.device;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.wards.ErasureCut;
+import org.chainmail.protocol.ConversationId;
+
+/** Reads what an order to erase would keep, a little at a time, to find its {@link ErasureCut}. */
+final class ErasureLimits {
+  private static final int ENTRIES_AT_ONCE = 4096;
+
+  /** An order is judged each time that it is signed, which must not take another reading. */
+  private static final long REMEMBERED_MILLIS = 10_000;
+
+  private sealed interface Finding {}
+
+  private record Limit(long before) implements Finding {}
+
+  private record Unread(ConversationId part, long index) implements Finding {}
+
+  private record LacksKey() implements Finding {}
+
+  private final DeviceParts parts;
+  private final Map<ConversationId, Scan> scans = new HashMap<>();
+
+  ErasureLimits(DeviceParts parts) {
+    this.parts = parts;
+  }
+
+  /** Empty while the device cannot yet tell. Without the keys to tell, no order is safe. */
+  Optional<Boolean> isSafe(ConversationId part, long before) {
+    return switch (look(part, before)) {
+      case Limit limit -> Optional.of(limit.before == before);
+      case LacksKey _ -> Optional.of(false);
+      case Unread _ -> Optional.empty();
+    };
+  }
+
+  /** See {@link ConversationCore#erasableBefore}. */
+  void find(ConversationId part, long wanted, Callback<OptionalLong> result) {
+    switch (look(part, wanted)) {
+      case Limit limit -> result.accept(OptionalLong.of(limit.before));
+      case LacksKey _ -> result.accept(OptionalLong.empty());
+      case Unread next ->
+          new ConversationHistory(next.part, parts)
+              .from(
+                  next.index,
+                  1,
+                  result.after(_ -> parts.steps.task(() -> find(part, wanted, result)).in(10)));
+    }
+  }
+
+  private Finding look(ConversationId part, long wanted) {
+    long now = parts.steps.nowMillis();
+    scans.values().removeIf(it -> now - it.usedAtMillis > REMEMBERED_MILLIS);
+    List<ConversationId> line = parts.wardParts.line(part);
+    List<Message> corrections = new ArrayList<>();
+    for (ConversationId each : line) {
+      Optional<Finding> obstacle = scanOf(each).collect(each.equals(part) ? wanted : 0, corrections);
+      if (obstacle.isPresent()) {
+        return obstacle.get();
+      }
+    }
+    if (corrections.isEmpty()) {
+      return new Limit(wanted);
+    }
+    corrections.removeIf(it -> it.conversation().equals(part));
+    return scanOf(part)
+        .collect(0, corrections)
+        .orElseGet(() -> new Limit(ErasureCut.atMost(wanted, line, corrections)));
+  }
+
+  private Scan scanOf(ConversationId part) {
+    Scan scan = scans.computeIfAbsent(part, Scan::new);
+    scan.usedAtMillis = parts.steps.nowMillis();
+    return scan;
+  }
+
+  /** The corrections among the entries from {@code from} to just before {@code next}. */
+  private final class Scan {
+    final ConversationId part;
+    final List<Message> corrections = new ArrayList<>();
+    long from;
+    long next;
+    long usedAtMillis;
+
+    Scan(ConversationId part) {
+      this.part = part;
+      from = parts.conversations.get(part).state.view().shown() + 1;
+      next = from;
+    }
+
+    /** Adds all from an index on that are not yet erased, or says what keeps it from that. */
+    Optional<Finding> collect(long index, List<Message> into) {
+      ActiveConversation active = parts.conversations.get(part);
+      long first = Math.max(index, active.state.erasedBefore());
+      long head = active.state.view().head().index();
+      if (first > head) {
+        return Optional.empty();
+      }
+      long shown = active.state.view().shown();
+      if (shown < head) {
+        // A device with no key at all shows nothing.
+        Summary summary = active.summary();
+        return Optional.of(
+            summary.status().waitingFor().contains(Status.Wait.KEY)
+                ? locked(head)
+                : new Unread(part, head));
+      }
+      Optional<Finding> obstacle = Optional.empty();
+      if (next <= shown) {
+        obstacle = read(next, Math.min(shown, next + ENTRIES_AT_ONCE - 1));
+      }
+      if (obstacle.isEmpty() && first < from) {
+        obstacle = read(Math.max(first, from - ENTRIES_AT_ONCE), from - 1);
+      }
+      if (obstacle.isEmpty() && (first < from || next <= shown)) {
+        return Optional.of(new Unread(part, first));
+      }
+      corrections.stream().filter(it -> it.index() >= first).forEach(into::add);
+      return obstacle;
+    }
+
+    private Optional<Finding> read(long start, long through) {
+      List<Item> items =
+          new ConversationHistory(part, parts).tryBetween(start, through).orElse(null);
+      if (items == null) {
+        return Optional.of(new Unread(part, start));
+      }
+      List<Message> messages = Item.messagesIn(items);
+      for (Message message : messages) {
+        if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+          return Optional.of(locked(message.index()));
+        }
+      }
+      corrections.addAll(
+          start < from ? 0 : corrections.size(),
+          messages.stream().filter(ErasureCut::isCorrection).toList());
+      from = Math.min(from, start);
+      next = Math.max(next, through + 1);
+      return Optional.empty();
+    }
+
+    private Finding locked(long index) {
+      boolean mayCome =
+          parts.relay.isOnline()
+              && parts.conversations.get(part).timeline().keys().isWorthAwaiting();
+      return mayCome ? new Unread(part, index) : new LacksKey();
+    }
+  }
+}

@@ -20,8 +20,9 @@ Saying "no patient" looked like a change of format. It is not: 0.5.0 reads an em
 
 **Cost.** A correction waits until its device has caught up, and the loser of a race between an author's devices must be sent again.
 
-**Still open.** A correction may overtake the author's previous one while that uploads its file. It then has no file until the new one lands, or for good if that is cancelled.
-It used to show the file that had been replaced. Holding it back would leave the wrong dose standing.
+**A file that was still uploading.** A correction could overtake its author's previous one while that uploaded its file. It then had no file until the other landed, or for good if that was cancelled.
+It now carries that file itself, and takes over the finished upload, so it follows the other at once (`VersionsTest`, which had been expected to fail).
+So it waits for the upload, as the other does, and the older dose stands meanwhile. Its author sees that, and one who removes the file from the box is not held up.
 
 **Tests.** `AsWrittenTest` has two devices correct, retag, withdraw and resend at random. `AsShownTest` has the page, and `ImpliedPatientTest` programs.
 

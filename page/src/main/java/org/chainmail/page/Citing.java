@@ -20,7 +20,6 @@ import org.chainmail.client.content.Patient;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.protocol.ConversationId;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the messages that the page names, as they now stand, and makes corrections of them. */
 record Citing(Session session, Readings readings, Unfinished unfinished, People people) {
@@ -57,7 +56,7 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
                   excerpts(message).of(standing),
                   Legible.text(words),
                   next.urgent(),
-                  fileToCome(part, latest, next),
+                  fileToCome(part, latest, next).map(PickedFile::label).orElse(Excerpts.fileOf(next)),
                   Excerpts.patientOf(next),
                   people.of(next.mentioned()),
                   latest.unsent().isEmpty()
@@ -142,16 +141,14 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
         .filter(message -> message.state() instanceof WaitingMessage.Moving);
   }
 
-  /** The file that the next version will have, once all that is on its way has landed. */
-  private Shown.@Nullable FileLabel fileToCome(ConversationCore part, Latest latest, Content next) {
+  /** The file that a correction would keep, if that is still on its way with an earlier version. */
+  Optional<PickedFile> fileToCome(ConversationCore part, Latest latest, Content next) {
     long chosenAt = next.version().orElseThrow().fileOrder();
     return moving(part)
         .filter(it -> latest.unsent().contains(it.content().awaitingItsFile()))
         .filter(it -> it.content().version().filter(own -> own.order() > chosenAt).isPresent())
         .flatMap(it -> it.file().stream())
-        .reduce((_, later) -> later)
-        .map(PickedFile::label)
-        .orElse(Excerpts.fileOf(next));
+        .reduce((_, later) -> later);
   }
 
   /** Goes on with a message as readers are shown it, once all that bears on it has been read. */

@@ -47,9 +47,10 @@ record SendRoutes(
     Content words = Content.of(message.text("text")).mentioning(mentions);
     Content plain = message.patient().map(words::about).orElse(words);
     Content content = message.flag("urgent") ? plain.asUrgent() : plain;
+    List<PickedFile> files = message.objects("files").stream().map(PickedFile::in).toList();
     Fields cited = message.object("cites").orElse(null);
     if (cited == null) {
-      post(conversation, message, content, call);
+      post(conversation, message, content, files, call);
       return;
     }
     Citation.Kind kind = kindOf(cited.text("kind"));
@@ -70,8 +71,13 @@ record SendRoutes(
             draft =
                 draft.taggedOnly(
                     message.patient(), cited.flag("keepsMentions") ? draft.mentioned() : mentions);
-            boolean replacesFile = cited.flag("dropsFile") || !message.objects("files").isEmpty();
-            post(conversation, message, replacesFile ? draft.withoutFile() : draft, call);
+            boolean keepsFile = !cited.flag("dropsFile") && files.isEmpty();
+            // One that is still uploading goes with this version too, since the other may not land.
+            List<PickedFile> own =
+                keepsFile
+                    ? citing.fileToCome(conversation, citing.latest(original), draft).stream().toList()
+                    : files;
+            post(conversation, message, keepsFile && own.isEmpty() ? draft : draft.withoutFile(), own, call);
           });
       return;
     }
@@ -92,7 +98,7 @@ record SendRoutes(
             if (cited.flag("givesPatient") && !unfinished.wasSent(idOf(message))) {
               citing.requireStillAbout(original, cited.patient());
             }
-            post(conversation, message, answer, call);
+            post(conversation, message, answer, files, call);
           }
         });
   }
@@ -125,8 +131,7 @@ record SendRoutes(
   }
 
   /** Its draft goes in the same commit, so that no tab can send it again. */
-  private void post(ConversationCore conversation, Fields message, Content content, Call call) {
-    List<PickedFile> files = message.objects("files").stream().map(PickedFile::in).toList();
+  private void post(ConversationCore conversation, Fields message, Content content, List<PickedFile> files, Call call) {
     var _ = content.toPayload(); // What is too long is refused before any file is kept.
     SendOptions options = optionsOf(conversation, message);
     if (!unfinished.wasSent(options.id().orElseThrow())) {

@@ -326,6 +326,11 @@ final class Uploads implements DeviceListener {
       waits.remove(message.id());
       unfinished.remove(message);
       startNext(Lane.of(message));
+      Upload next = running.get(Lane.of(message));
+      if (next != null && next.file.equals(file)) {
+        next.saved = saved; // A correction of this one, which must follow it at once.
+        next.begun = true;
+      }
     }
 
     /** The index of the last message that the user wrote after this one, on any device, or -1. */

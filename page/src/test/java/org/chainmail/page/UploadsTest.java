@@ -65,7 +65,7 @@ class UploadsTest extends WritingTest {
   }
 
   @Test
-  void theLastCorrectionWrittenStandsAndTakesTheFileOfOneThatItOvertook() {
+  void theLastCorrectionWrittenStandsWithTheFileOfOneThatWasUploading() {
     send(1, "10 mg", Map.of("files", List.of(chart)));
     givePiece(chart, 0, 3);
     Map<String, ?> first = Map.of("kind", "correction", "index", 1);
@@ -75,7 +75,7 @@ class UploadsTest extends WritingTest {
         3,
         "2 mg",
         Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
-    assertThat(standing()).containsExactly("2 mg");
+    assertThat(outbox()).containsExactly("uploading: 5 mg.", "uploading: 2 mg.");
 
     givePiece(scan, 0, 10);
     assertThat(doctor.texts()).hasSize(3);
@@ -94,8 +94,24 @@ class UploadsTest extends WritingTest {
         Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
 
     nurse.post(at + "cancel", Map.of("send", id(2)));
+    givePiece(scan, 0, 10);
 
     assertThat(outbox()).singleElement().asString().startsWith("refused: 5 mg");
+    assertThat(standing()).containsExactly("2 mg scan");
+  }
+
+  @Test
+  void aCorrectionThatDropsTheFileDoesNotWaitForIt() {
+    send(1, "10 mg", Map.of());
+    send(2, "5 mg", Map.of("cites", Map.of("kind", "correction", "index", 1), "files", List.of(scan)));
+    Map<String, ?> second =
+        Map.of("kind", "correction", "index", 1, "after", List.of(id(2)), "dropsFile", true);
+
+    send(3, "2 mg", Map.of("cites", second));
+    assertThat(standing()).containsExactly("2 mg");
+
+    givePiece(scan, 0, 10);
+    assertThat(doctor.texts()).hasSize(3);
     assertThat(standing()).containsExactly("2 mg");
   }
 

@@ -92,7 +92,7 @@ class OrdersTest extends WardTest {
   }
 
   @Test
-  void correctionsAndWordsThatOvertakeAFileLeaveTheLastWrittenStanding() {
+  void aCorrectionFollowsOneThatIsUploadingWithItsFileAndStands() {
     nadia.say(ward, "Morphine 10 mg");
     tab.open("Triage").actOn("10 mg", "Correct");
     HeldLoads pieces = new HeldLoads(tab, "file-piece");
@@ -102,13 +102,24 @@ class OrdersTest extends WardTest {
     tab.actOn("10 mg", "Correct");
     assertThat(tab.composer()).hasValue("Morphine 5 mg");
     tab.send("Morphine 2 mg");
-    assertThat(tab.saved("Morphine 2 mg")).isVisible();
+    assertThat(tab.find(".outbox")).containsText("Morphine 2 mg");
     pieces.release();
 
-    assertThat(tab.saved("Morphine 5 mg").locator(".crossed"))
-        .containsText("You wrote this before:");
+    assertThat(tab.saved("Morphine 5 mg").first()).isVisible();
     assertThat(tab.find(".timeline .message:not(.corrected) .text")).hasText("Morphine 2 mg");
-    assertThat(tab.saved("Morphine 2 mg")).containsText("chart.txt");
+    assertThat(tab.find(".timeline .message:not(.corrected)")).containsText("chart.txt");
+  }
+
+  @Test
+  void urgentWordsDoNotWaitForTheirLargeFile() {
+    tab.open("Triage").press("Urgent");
+    HeldLoads pieces = new HeldLoads(tab, "file-piece");
+    tab.attach("echo.dcm", "", new byte[2 << 20]);
+    tab.send("Tamponade in bed 4");
+
+    assertThat(tab.saved("Tamponade in bed 4")).isVisible();
+    pieces.release();
+    assertThat(tab.saved("echo.dcm")).isVisible();
   }
 
   @Test

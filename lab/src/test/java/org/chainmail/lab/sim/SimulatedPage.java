@@ -38,7 +38,11 @@ final class SimulatedPage implements PageHost {
   }
 
   void post(String target, Map<String, ?> body) throws IOException {
-    var _ = call("POST", target, new ObjectMapper().writeValueAsBytes(body));
+    post(target, new ObjectMapper().writeValueAsBytes(body));
+  }
+
+  void post(String target, byte[] body) throws IOException {
+    var _ = call("POST", target, body);
   }
 
   private JsonNode call(String method, String target, byte[] body) throws IOException {

@@ -26,7 +26,6 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -117,9 +116,10 @@ class VersionsTest extends RestorableWard {
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
   }
 
-  @Test
-  @KnownIssue(failsAt = "versions without the file that their box showed")
-  void aCorrectionHasTheFileOfItsBoxThoughThatIsStillUploading() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionHasTheFileOfItsBoxThoughThatIsStillUploading(boolean cancelsTheOther)
+      throws IOException {
     post(doctor, Content.of("10 mg"));
     long first = held(doctor, "10 mg").index();
     SimulatedPage page = new SimulatedPage(doctor);
@@ -134,12 +134,19 @@ class VersionsTest extends RestorableWard {
           at + "send",
           Map.of("text", files.size() + 1 + " mg", "files", files, "cites", cites, "seen", first));
     }
+    if (cancelsTheOther) {
+      JsonNode other = page.get(at + "latest?index=" + first).get("after").get(0);
+      page.post(at + "cancel", Map.of("send", other));
+    }
+    page.post("file-piece?key=scan&offset=0", new byte[10]);
     settle();
 
     assertThat(held(nurse))
         .filteredOn(it -> it.index() > first)
         .as("versions without the file that their box showed")
-        .allMatch(it -> it.content().flatMap(Content::file).isPresent());
+        .allMatch(it -> it.content().flatMap(Content::file).isPresent())
+        .map(RestorableWard::words)
+        .isEqualTo(cancelsTheOther ? List.of("1 mg") : List.of("2 mg", "1 mg"));
   }
 
   @Test

@@ -6,9 +6,10 @@
 
 **Cause.** The line wrapped at any space. The earlier fix had only kept a run of digits together.
 
-**Fix.** All from the first number on is one unbroken piece, so it is either wholly on the line or out of sight. The browser does the measuring.
-Drawing the two halves as two texts would have been simpler, but would isolate them from each other, and so reorder a right-to-left line.
+**A first fix** kept all from the first number on in one piece. That left "Give ten units", with its condition out of sight, and no list of number words would have caught "Give insulin … NOT".
 
-**Cost.** A long message that begins "Bed 4" is listed as "Bed …". The line is still a visibly cut opening, so a dose that is spelt out in words is not held back.
+**Fix.** A message that fits two lines is shown whole. Any other gives way to its author's name and "Open it to read it in full". The style sheet decides, so a resize or another font cannot leave a cut text.
 
-**Test.** `QuotingTest.theListShowsANumberOnlyIfTheWholeMessageFits`, which failed first. It replaces a test that allowed any number that was itself whole.
+**Cost.** The list no longer shows how a long message begins, and its lines differ in height.
+
+**Test.** `QuotingTest.theListShowsAMessageWholeOrOnlyPointsToIt`. It replaces a test that allowed the words before a number.

@@ -17,9 +17,9 @@ import { calendar, timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "../parts.js";
 import { quoted } from "./quotation.js";
 import { searchBox, searchResults } from "./search.js";
-import { onOneLine } from "./text.js";
+import { directed } from "./text.js";
 
-/** A line's height, as in the style sheet. */
+/** A line's least height, as in the style sheet. */
 const LINE_REM = 4.3;
 /** Lines are added this many at a time as the list is scrolled, since each one slows every frame. */
 const BATCH = 40;
@@ -164,26 +164,34 @@ function preview(
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;
   if (urgent)
-    return firstLine(html`${icon("urgent")} <bdi>${onOneLine(under(patient, urgent).text)}</bdi>`, "urgent");
+    return wholeOrPointer(
+      html`${icon("urgent")} <bdi>${directed(under(patient, urgent).text)}</bdi>`,
+      "Urgent message",
+      "urgent",
+    );
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (unknown > 0) return html`<span class="preview urgent">${icon("info")} May not be sent</span>`;
   if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
   if (draft)
-    return firstLine(html`<b class="draft">Draft:</b> <bdi>${onOneLine(draft)}</bdi>`);
+    return wholeOrPointer(html`<b class="draft">Draft:</b> <bdi>${directed(draft)}</bdi>`, "Draft");
   if (left) return html`<span class="preview">You are no longer in it</span>`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  const shown = under(patient, last);
-  return firstLine(html`${author}<bdi>${quoted(shown, onOneLine(shown.text), onOneLine)}</bdi>`);
+  const what = isMe(last.sender) ? "Your message" : `Message from ${last.sender.name}`;
+  return wholeOrPointer(html`${author}<bdi>${quoted(under(patient, last))}</bdi>`, what);
 }
 
 /** The line is too short to name its title's patient again. @param {Patient | undefined} patient @param {Excerpt} excerpt */
 const under = (patient, excerpt) =>
   patient && isSamePatient(patient, excerpt.patient) ? { ...excerpt, text: excerpt.text.replace(/^\[.*?\] /, "") } : excerpt;
 
-/** @param {unknown} words */
-const firstLine = (words, look = "") => html`<span class="preview ${look}"><span class="first-line">${words}</span></span>`;
+/**
+ * Any word can change what the others mean, so words that do not fit give way to a pointer.
+ * @param {unknown} words @param {string} what
+ */
+const wholeOrPointer = (words, what, look = "") =>
+  html`<span class="preview ${look}"><span class="whole" data-pointer=${`${what}\nOpen it to read it in full`}>${words}</span></span>`;
 
 const offerToUnlock = () =>
   host.isShared?.()

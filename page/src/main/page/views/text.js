@@ -63,25 +63,3 @@ export const linked = (text) =>
 
 /** A quotation, a preview or a name. @param {string} text @param {Draw} [draw] draws each stretch */
 export const directed = (text, draw = plain) => byLine(text, (line, order) => order(line), draw);
-
-/** With the signs and letters that stand against it, as in "<5" or "B12". */
-const NUMBER = /[!-~]{0,20}[\p{N}零一二两三四五六七八九十百千万半]/u;
-
-/**
- * For a place that shows only the first line. All from the first number on is kept together, so a
- * dose is in sight only if every word after it is too.
- * @param {string} text
- */
-export function onOneLine(text) {
-  const number = text.search(NUMBER);
-  if (number < 0) return directed(text);
-  const gap = text.includes("\n", number) ? html`<br />` : html`<span class="gap"></span><wbr />`;
-  let drawn = 0;
-  return directed(text, (stretch) => {
-    const at = number - drawn;
-    drawn += stretch.length;
-    if (at >= stretch.length) return stretch;
-    const together = html`<span class="together">${stretch.slice(Math.max(0, at))}</span>`;
-    return at < 0 ? together : [stretch.slice(0, at), gap, together];
-  });
-}

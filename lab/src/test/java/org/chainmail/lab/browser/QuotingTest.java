@@ -3,6 +3,7 @@ package org.chainmail.lab.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
 import org.chainmail.client.content.Content;
@@ -11,27 +12,25 @@ import org.junit.jupiter.api.Test;
 /** A message that is shown away from its own row says no more and no less than it does there. */
 class QuotingTest extends WardTest {
   @Test
-  void theListShowsANumberOnlyIfTheWholeMessageFits() {
-    nadia.say(ward, "Give 5 mg");
-    assertThat(tab.line("Triage")).containsText("5 mg");
-    assertThat(inSightInTheList()).endsWith("Give 5 mg");
-
-    nadia.say(ward, "Give 10 mg\nONLY IF she wakes");
-    assertThat(tab.line("Triage")).containsText("10 mg");
-    assertThat(inSightInTheList()).endsWith("Give");
-
-    nadia.say(ward, "Give 12" + " 500".repeat(30) + " units");
-    assertThat(tab.line("Triage")).containsText("500 units");
-    assertThat(inSightInTheList()).endsWith("Give");
-
-    nadia.say(ward, "1250000 ".repeat(12) + "units");
-    assertThat(tab.line("Triage")).containsText("1250000");
-    assertThat(inSightInTheList()).doesNotContain("1");
+  void theListShowsAMessageWholeOrOnlyPointsToIt() {
+    for (String fits : List.of("Give 5 mg", "Give 10 mg\nONLY IF she wakes")) {
+      nadia.say(ward, fits);
+      assertThat(tab.line("Triage")).containsText(fits);
+      assertThat(inSightInTheList()).isEqualToIgnoringWhitespace("You: " + fits);
+    }
+    for (String tooLong :
+        List.of(
+            "Give ten units of insulin" + " and then, once the porter has come,".repeat(3) + " IF she eats",
+            "Give\nten\nIF she wakes",
+            "Give 12" + " 500".repeat(30) + " units",
+            "1250000".repeat(20) + " units",
+            "给十毫克".repeat(20),
+            "أعط عشرة ملغ " + "فقط إذا استيقظت ".repeat(9).strip())) {
+      nadia.say(ward, tooLong);
+      assertThat(tab.line("Triage")).containsText(tooLong);
+      assertThat(inSightInTheList()).as("in sight of %s", tooLong).isEmpty();
+    }
     tab.screenshot("long-preview");
-
-    nadia.say(ward, "أعط ١٠ ملغ " + "فقط إذا استيقظت ".repeat(9));
-    assertThat(tab.line("Triage")).containsText("١٠");
-    assertThat(inSightInTheList()).contains("أعط").doesNotContain("١");
   }
 
   private String inSightInTheList() {
@@ -46,8 +45,9 @@ class QuotingTest extends WardTest {
                   for (let text; (text = texts.nextNode()); )
                     for (let at = 0; at < text.length; at++) {
                       range.setStart(text, at), range.setEnd(text, at + 1);
-                      const { top, height } = range.getBoundingClientRect();
-                      if (height && top + height / 2 < preview.getBoundingClientRect().bottom) seen += text.data[at];
+                      const { top, left, height, width } = range.getBoundingClientRect();
+                      const { bottom, right } = preview.getBoundingClientRect();
+                      if (width && top + height / 2 < bottom && left + width / 2 < right) seen += text.data[at];
                     }
                   return seen.trim();
                 }

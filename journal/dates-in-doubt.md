@@ -28,3 +28,20 @@ An old revocation head and a fast clock look the same, and only the authority ca
 A reader who had it within two minutes of that date shows nothing, so that an outage of the authority does not mark every message. One who happens to come online just then is not told either.
 
 The flag is in the letter and not in an extension, since it is known only at sealing, and applies to every type of payload. Test: `ClockJumpsTest`.
+
+## The clock was set back while the machine was off
+
+A send that was found dated in the future was taken to be new, and so got its whole life again. Nothing measured how long the machine was off, so it now expires, and its author is told.
+The cost is that a send with hours to live expires too. Test: `ClockJumpsTest`, which had been expected to fail.
+
+If the clock has passed the time of writing again, nothing shows that it was set. A new test there is expected to fail.
+Expiring every send at a restart would end that, but a browser restarts at each reload.
+
+## What needs a change of format
+
+Only the authority tells a device the time. Receipts and witnesses' answers bear none.
+
+| Still open | Why nothing at hand settles it | Design |
+|---|---|---|
+| A fast clock while the authority is away | A jump of the clock against the monotonic one is also what a paused virtual machine sees when its clock is put right. To undo it would misdate those messages instead | Witnesses sign their time in their answers |
+| "May have gone late", for a reader who was away | Neither she nor the sender saw when it landed, so the words are true | A receipt bears the time of the commit, which counts only if a witness bears it out |

@@ -15,7 +15,7 @@ import org.chainmail.device.step.Task;
 /** Stops the sends that may no longer go: expired, overtaken, rejected or copied. */
 final class Lapses {
   /** The two clocks are not read at the same instant. */
-  private static final long JITTER_MILLIS = 1000;
+  static final long JITTER_MILLIS = 1000;
 
   private final ConversationState state;
   private final Task task;

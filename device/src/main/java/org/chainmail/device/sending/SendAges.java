@@ -8,7 +8,7 @@ import org.chainmail.protocol.Hash;
 
 /**
  * How far the device's clock is known to have been set back since a send was written, by whichever
- * process. It never guesses, so no send expires early by it.
+ * process.
  */
 record SendAges(Steps steps, DeviceStore store, AuthorityClock clock) {
   /** A head bears out a clock that is slower than it by a minute, and may be a minute old. */
@@ -28,7 +28,9 @@ record SendAges(Steps steps, DeviceStore store, AuthorityClock clock) {
     if (old != null && old.clock() == name) {
       return send;
     }
-    long setBack = Math.max(0, send.writtenAtMillis() - steps.wallMillis());
+    long ahead = Math.max(0, send.writtenAtMillis() - steps.wallMillis());
+    // It was set back for a time that nothing measured, so the send may be of any age.
+    long setBack = ahead > Lapses.JITTER_MILLIS ? send.expiresAtMillis() - steps.wallMillis() : ahead;
     Hash secret = (old == null ? newStamp() : old).secret();
     Outgoing own = send.stamped(new Outgoing.Stamp(name, settingMillis() + setBack, secret));
     store.put(own);

@@ -69,8 +69,17 @@ class ClockJumpsTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the send after ten minutes")
   void aSendGainsNoTimeFromAClockThatIsSetBackWhileItsMachineIsOff() {
+    assertExpiredAfterBeingOffFor(Duration.ofMinutes(10));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the send after the restart")
+  void norIfItIsSetBackByJustTheTimeThatItWasOff() {
+    assertExpiredAfterBeingOffFor(Duration.ofMillis(HOUR));
+  }
+
+  private void assertExpiredAfterBeingOffFor(Duration off) {
     suspend(doctor);
     doctor.machine().shiftClock(HOUR);
     SendId order =
@@ -81,14 +90,14 @@ class ClockJumpsTest extends DisasterWard {
                     .send(Payload.ofText("give dose"), SendOptions.DEFAULT, SendWatcher.NONE));
     switchOff(doctor);
     doctor.machine().shiftClock(-HOUR);
-    world.runFor(Duration.ofMinutes(10));
+    world.runFor(off);
 
     doctor.start();
     settle();
 
     Outcome outcome = ask(doctor, it -> it.outcome(order).orElseThrow());
     assertThat(outcome)
-        .as("the send after ten minutes")
+        .as("the send after the restart")
         .isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import org.chainmail.device.syncing.ScoutedPages;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -79,6 +80,7 @@ public record BodyEraser(
   }
 
   private static void queue(ConversationId part, Order order, DeviceStore store) {
+    new ScoutedPages(part, store).clear();
     Progress was = Progress.of(part, store);
     if (was.next.filter(next -> next.before >= order.before).isEmpty()) {
       new Progress(was.done, was.waiting, was.dueDay, Optional.of(order)).save(part, store);

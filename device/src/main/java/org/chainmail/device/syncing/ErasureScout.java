@@ -20,7 +20,7 @@ import org.chainmail.wire.relay.RelayFrame;
 /**
  * An order to erase comes later in the chain than what it erases. So on meeting a missing body, the
  * device verifies ahead until it finds that order or the head. It keeps the first pages in memory,
- * and of the rest only hashes.
+ * and the rest in the store.
  */
 public final class ErasureScout {
 
@@ -40,7 +40,10 @@ public final class ErasureScout {
   private final long headAtFirst;
   private final Lookahead ahead;
   private final List<Intake.EarlyPush> kept = new ArrayList<>();
+  private final ScoutedPages stored;
+  private int storedPagesGiven;
   private long bytesRead;
+  private boolean found;
   private boolean reading;
   private boolean ended;
 
@@ -60,6 +63,8 @@ public final class ErasureScout {
     erased = intake.unexplainedErasure();
     headAtFirst = gap.hinted();
     ahead = new Lookahead(state.view().chain(), state::hashAt);
+    stored = new ScoutedPages(state.id(), state.store());
+    stored.clear();
   }
 
   void advance() {
@@ -112,10 +117,14 @@ public final class ErasureScout {
     bytesRead += read.delivery().getSerializedSize();
     if (bytesRead <= MOST_KEPT_BYTES) {
       kept.add(read);
+    } else {
+      stored.add(read);
     }
     if (ahead.state().access().erasedBefore() > erased) {
       intake.allowErasure(ahead.state().access().erasedBefore(), true);
       intake.retake(kept);
+      kept.clear();
+      found = true;
       end();
     }
   }
@@ -179,12 +188,27 @@ public final class ErasureScout {
     gap.fail();
   }
 
+  /** Once the order is found, gives the intake one more stored page. False if none is left. */
+  boolean giveStoredPage() {
+    if (found && storedPagesGiven >= stored.count()) {
+      found = false;
+      stored.clear();
+    }
+    if (found) {
+      intake.retake(stored.get(storedPagesGiven++).stream().toList());
+    }
+    return found;
+  }
+
   boolean hasEnded() {
     return ended;
   }
 
   private void end() {
     ended = true;
+    if (!found) {
+      stored.clear();
+    }
     intake.endSearchForOrder();
   }
 }

@@ -70,6 +70,9 @@ public final class Fetcher {
     if (state.view().head().index() > held && state.isRestored()) {
       detours.offerLostEntries();
     }
+    if (scout != null && scout.giveStoredPage()) {
+      return;
+    }
     if (!gap.isOpen()) {
       rest();
       return;

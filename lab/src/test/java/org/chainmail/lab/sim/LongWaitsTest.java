@@ -11,7 +11,6 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ class LongWaitsTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the entries that she fetches")
   void andSoIsOneOfOver4MiB() {
     assertThatItIsFetchedOnce(400, "x".repeat(30_000));
   }

@@ -16,6 +16,10 @@ type ToTab =
 
 /** From the worker to the tab that runs it. A worker cannot reach localStorage. */
 type ToHolder =
+  | { kind: "started" }
   | { kind: "restart"; why: string; pauseMs: number }
   | { kind: "keep-stay"; json: string }
   | { kind: "forget-stay"; name: string };
+
+/** From that tab to its worker. */
+type ToWorker = { mayBeSuspended: boolean };

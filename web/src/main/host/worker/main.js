@@ -4,7 +4,8 @@ import { NO_ROOM } from "page/problems.js";
 import { isDamaged, markDamaged } from "../damage.js";
 import { serveTabs } from "./calls.js";
 import { drawQr, readQr } from "./qr.js";
-import { loadSqlite, openKept, openNew, restoreReserve, wipe } from "./storage.js";
+import { expectSuspension, withStorage } from "./resting.js";
+import { STILL_OPEN, loadSqlite, openKept, openNew, restoreReserve, wipe } from "./storage.js";
 
 const RETRY_MS = 5000;
 
@@ -21,6 +22,7 @@ const forgetStay = (name) => tell({ kind: "forget-stay", name });
 /** The browser's own words are for the console. @param {unknown} error @param {string} otherwise */
 function inWords(error, otherwise) {
   console.warn(error);
+  if (STILL_OPEN.test(`${error}`)) return "Another tab still has its storage open. Close that tab.";
   return /QuotaExceeded|SQLITE_FULL/.test(`${error}`) ? NO_ROOM : otherwise;
 }
 
@@ -33,7 +35,17 @@ const openEmpty = () =>
 /** @type {(() => void)[]} */
 const due = [];
 const { port1, port2 } = new MessageChannel();
-port1.onmessage = () => due.shift()?.();
+port1.onmessage = () => withStorage(() => due.shift()?.(), startAfresh);
+onmessage = (/** @type {MessageEvent<ToWorker>} */ { data }) => expectSuspension(data.mayBeSuspended);
+
+/** @param {unknown} error */
+function startAfresh(error) {
+  console.warn(error);
+  restart("", 0);
+}
+
+/** @returns {Promise<void>} */
+const wipeOnceOpen = () => new Promise((done) => withStorage(() => done(wipe()), startAfresh));
 
 /** Not a timer, which a browser delays by 4 ms once timers nest. @param {() => void} action */
 function soon(action) {
@@ -70,9 +82,10 @@ async function run() {
     import("#libraries").then(({ ready }) => ready),
   ]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.
-  const browser = { site, openNew: openEmpty, wipe, drawQr, readQr, restart, soon, localTime };
+  const browser = { site, openNew: openEmpty, wipe: wipeOnceOpen, drawQr, readQr, restart, soon, localTime };
   start({ ...browser, keepStay, forgetStay}, table, crowded);
   serveTabs(call);
+  tell({ kind: "started" });
   if (table) await restoreReserve();
 }
 

@@ -3,6 +3,7 @@
 
 import { forgetDamage, isDamaged } from "../damage.js";
 import { destroyKey, keptKey, newKey } from "../data-key.js";
+import { claim, isStillClaimed } from "./claim.js";
 import { RESERVE_BYTES, holdInReserve } from "./reserve.js";
 
 const FILE = "/device";
@@ -12,7 +13,7 @@ const FILES = 3;
 const ATTEMPTS = 50;
 const PAUSE_MS = 100;
 /** The standard's name for that, and Safari's. */
-const STILL_OPEN = /NoModificationAllowedError|InvalidStateError/;
+export const STILL_OPEN = /NoModificationAllowedError|InvalidStateError/;
 /** Chromium grants a file room by doubling it, up to this much at a time. */
 const GROWTH_BYTES = 128 << 20;
 
@@ -20,6 +21,8 @@ const GROWTH_BYTES = 128 << 20;
 let pool;
 /** @type {import("@sqlite.org/sqlite-wasm").Database | undefined} */
 let db;
+/** @type {import("./table.js").Table | undefined} */
+let inUse;
 /** @type {ReturnType<typeof instantiate> | undefined} */
 let library;
 
@@ -48,9 +51,15 @@ async function openPool() {
     preserveOnInitFailure: true,
     forceReinitIfPreviouslyFailed: true,
   };
+  await claim();
+  return onceFree(() => sqlite.installOpfsSAHPoolVfs(options));
+}
+
+/** @template T @param {() => Promise<T>} openFiles */
+async function onceFree(openFiles) {
   for (let attempt = 1; ; attempt++) {
     try {
-      return await sqlite.installOpfsSAHPoolVfs(options);
+      return await openFiles();
     } catch (error) {
       if (attempt === ATTEMPTS || !STILL_OPEN.test(`${error}`)) throw error;
       await new Promise((resume) => setTimeout(resume, PAUSE_MS));
@@ -67,7 +76,27 @@ async function open(key, room) {
   await Promise.all([ready, room]);
   const opened = new OpfsSAHPoolDb(FILE);
   db = opened;
-  return new Table(opened, key);
+  return (inUse = new Table(opened, key));
+}
+
+/** Whether it did. */
+export function closeForNow() {
+  if (!inUse || inUse.hasUncommitted()) return false;
+  db?.close();
+  pool?.pauseVfs();
+  return true;
+}
+
+/** What this worker remembers of the file is true only if no other has claimed it since. */
+export async function openAgain() {
+  const own = pool;
+  if (!own) throw new Error("the storage was never open");
+  await onceFree(() => own.unpauseVfs());
+  if (!(await isStillClaimed())) {
+    own.pauseVfs();
+    throw new Error("another worker has had the storage");
+  }
+  inUse?.use((db = new own.OpfsSAHPoolDb(FILE)));
 }
 
 /** No table if this browser holds no device. While it is crowded, the reserve is free for use. */
@@ -95,6 +124,7 @@ export async function openNew() {
 
 /** The key goes first, which leaves nothing readable even if the rest is interrupted. */
 export async function wipe() {
+  inUse = undefined;
   await destroyKey();
   db?.close();
   await holdInReserve(0);

@@ -9,42 +9,55 @@ const NONCE_BYTES = 24;
 const LOG_PAGES = 256;
 const LOG_BYTES = 512 * 1024;
 
+/** @param {Database} db */
+function connect(db) {
+  // Without shared memory, a write-ahead log needs the exclusive lock. It costs one sync a commit.
+  db.exec("PRAGMA locking_mode = EXCLUSIVE");
+  if (!db.selectValue("PRAGMA page_count")) db.exec("PRAGMA auto_vacuum = INCREMENTAL");
+  db.exec(`
+    PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = ${LOG_PAGES};
+    PRAGMA secure_delete = ON;
+    CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
+  return {
+    db,
+    begin: db.prepare("BEGIN"),
+    commit: db.prepare("COMMIT"),
+    put: db.prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2"),
+    remove: db.prepare("DELETE FROM records WHERE key BETWEEN ? AND ?"),
+    range: db.prepare("SELECT * FROM records WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?"),
+  };
+}
+
 /**
  * Values in the order of their keys, in one SQLite table. Each value is encrypted and bound to its
  * key. A commit returns once it is on disk. `org.chainmail.web.js.Table` is its Java face.
  */
 export class Table {
-  #db;
+  #connection;
   #dataKey;
   #namingKey;
-  #statements;
   #written = false;
   #loggedBytes = 0;
 
   /** @param {Database} db @param {Uint8Array} dataKey */
   constructor(db, dataKey) {
-    // Without shared memory, a write-ahead log needs the exclusive lock. It costs one sync a commit.
-    db.exec("PRAGMA locking_mode = EXCLUSIVE");
-    if (!db.selectValue("PRAGMA page_count")) db.exec("PRAGMA auto_vacuum = INCREMENTAL");
-    db.exec(`
-      PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = ${LOG_PAGES};
-      PRAGMA secure_delete = ON;
-      CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
-    this.#db = db;
+    this.#connection = connect(db);
     this.#dataKey = dataKey;
     this.#namingKey = sodium.crypto_kdf_derive_from_key(32, 1, "disguise", dataKey);
-    this.#statements = {
-      begin: db.prepare("BEGIN"),
-      commit: db.prepare("COMMIT"),
-      put: db.prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2"),
-      remove: db.prepare("DELETE FROM records WHERE key BETWEEN ? AND ?"),
-      range: db.prepare("SELECT * FROM records WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?"),
-    };
+  }
+
+  /** In place of one that was closed. @param {Database} db */
+  use(db) {
+    this.#connection = connect(db);
+  }
+
+  hasUncommitted() {
+    return this.#written;
   }
 
   /** @param {Int8Array} from @param {Int8Array} through @param {number} limit */
   range(from, through, limit) {
-    const rows = this.#statements.range.bind([unsigned(from), unsigned(through), limit]);
+    const rows = this.#connection.range.bind([unsigned(from), unsigned(through), limit]);
     const found = [];
     try {
       while (rows.step()) {
@@ -61,29 +74,29 @@ export class Table {
   put(key, value) {
     this.#begin();
     const box = this.#seal(unsigned(key), unsigned(value));
-    this.#statements.put.bind([unsigned(key), box]).stepReset();
+    this.#connection.put.bind([unsigned(key), box]).stepReset();
     this.#loggedBytes += box.length;
   }
 
   /** @param {Int8Array} from @param {Int8Array} through */
   remove(from, through) {
     this.#begin();
-    this.#statements.remove.bind([unsigned(from), unsigned(through)]).stepReset();
+    this.#connection.remove.bind([unsigned(from), unsigned(through)]).stepReset();
   }
 
   commit() {
-    if (this.#written) this.#statements.commit.stepReset();
+    if (this.#written) this.#connection.commit.stepReset();
     this.#written = false;
     if (this.#loggedBytes < LOG_BYTES) return;
     // SQLite's own checkpoints fail silently if the file cannot grow, and the log then takes what is left.
     this.#loggedBytes = 0;
-    this.#db.exec("PRAGMA wal_checkpoint");
+    this.#connection.db.exec("PRAGMA wal_checkpoint");
   }
 
   /** Gives freed pages back to the browser, a few to a commit. */
   shrink() {
-    const some = this.#db.prepare(`PRAGMA incremental_vacuum(${LOG_PAGES / 2})`);
-    while (this.#db.selectValue("PRAGMA freelist_count")) {
+    const some = this.#connection.db.prepare(`PRAGMA incremental_vacuum(${LOG_PAGES / 2})`);
+    while (this.#connection.db.selectValue("PRAGMA freelist_count")) {
       while (some.step()); // Each step frees one page.
       some.reset();
     }
@@ -95,7 +108,7 @@ export class Table {
   }
 
   fileBytes() {
-    return Number(this.#db.selectValue("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"));
+    return Number(this.#connection.db.selectValue("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"));
   }
 
   /** A key for a name that must not be readable on disk. @param {string} name */
@@ -105,7 +118,7 @@ export class Table {
 
   /** Most steps write nothing, and so cost nothing here. */
   #begin() {
-    if (!this.#written) this.#statements.begin.stepReset();
+    if (!this.#written) this.#connection.begin.stepReset();
     this.#written = true;
   }
 

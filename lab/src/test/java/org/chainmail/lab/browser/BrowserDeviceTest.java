@@ -4,6 +4,8 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Worker;
 import com.google.gson.JsonObject;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
@@ -37,6 +39,22 @@ import org.junit.jupiter.api.Test;
 
 /** A browser that is itself the device, with no process beside it, on a real cluster. */
 class BrowserDeviceTest extends BrowserTest {
+  /** For a worker, which then neither answers tabs nor takes a step, until it is woken. */
+  private static final String STAND_STILL =
+      """
+      () => {
+        const post = MessagePort.prototype.postMessage;
+        const due = [];
+        MessagePort.prototype.postMessage = function () { due.push(this) };
+        BroadcastChannel.prototype.postMessage = () => {};
+        self.postMessage = ({ kind }) => (self.told = kind);
+        self.wake = () => {
+          MessagePort.prototype.postMessage = post;
+          due.forEach((port) => port.postMessage(null));
+        };
+      }
+      """;
+
   private static final AtomicInteger LOGINS = new AtomicInteger();
 
   private final UserId mina = new UserId("phone-" + LOGINS.incrementAndGet());
@@ -316,7 +334,6 @@ class BrowserDeviceTest extends BrowserTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "whether the tab in front has taken over")
   void aTabThatIsSuspendedWithoutNoticeLeavesTheDeviceToo() throws IOException {
     Tab behind = phone();
     Tab front = behind.another(site.address()).open("Triage");
@@ -325,13 +342,56 @@ class BrowserDeviceTest extends BrowserTest {
     behind.page().workers().getFirst().evaluate("void setTimeout(() => { for (;;); })");
 
     front.page().bringToFront();
-    long end = System.nanoTime() + Duration.ofSeconds(20).toNanos();
-    front
-        .page()
-        .waitForCondition(() -> !front.page().workers().isEmpty() || System.nanoTime() > end);
-    assertThat(front.page().workers()).as("whether the tab in front has taken over").isNotEmpty();
+    front.page().waitForCondition(() -> !front.page().workers().isEmpty());
     oscar.say(ward, "Anyone there?");
     assertThat(front.saved("Anyone there?")).isVisible();
+  }
+
+  @Test
+  void soDoesOneThatCannotEndItsWorkerWhichTouchesNothingWhenItWakes() throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+    hideWithoutFreezing(behind);
+    oscar.say(ward, "While hidden");
+    assertThat(front.saved("While hidden")).isVisible();
+    Worker suspended = behind.page().workers().getFirst();
+    behind.page().evaluate("void (Worker.prototype.terminate = () => {})");
+    suspended.evaluate(STAND_STILL);
+
+    front.page().waitForCondition(() -> !front.page().workers().isEmpty());
+    oscar.say(ward, "Anyone there?");
+    assertThat(front.saved("Anyone there?")).isVisible();
+    hideWithoutFreezing(front);
+    suspended.evaluate("wake()");
+
+    front.page().waitForCondition(() -> "restart".equals(suspended.evaluate("self.told")));
+    front.setHidden(false);
+    front.send("Yes");
+    assertThat(front.saved("Yes")).isVisible();
+  }
+
+  /** As in a browser that gives no notice. */
+  private static void hideWithoutFreezing(Tab tab) {
+    tab.page().evaluate("delete Document.prototype.onfreeze");
+    tab.setHidden(true);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "whether the storage was left to the tab in front")
+  void soDoesOneThatIsSuspendedAtWork() throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+    behind.page().evaluate("void (Worker.prototype.terminate = () => {})");
+    behind.page().workers().getFirst().evaluate(STAND_STILL);
+
+    front.page().waitForCondition(() -> !front.page().workers().isEmpty());
+    oscar.say(ward, "Anyone there?");
+    front.page().reload();
+
+    Locator advice = front.page().getByText("Another tab still has its storage open");
+    Locator listed = front.line("Triage").getByText("Anyone there?");
+    assertThat(advice.or(listed)).isVisible();
+    assertThat(listed.count()).as("whether the storage was left to the tab in front").isOne();
   }
 
   @Test

@@ -30,9 +30,18 @@ class FirefoxDeviceTest extends BrowserTest {
       phone.open("Triage").send("Given");
       assertThat(phone.saved("Given")).isVisible();
 
+      // Firefox gives no notice of a suspension, so the storage is now closed between steps.
+      phone.setHidden(true);
+      for (String text : List.of("Thanks", "Bed 5 next")) {
+        phone.page().waitForTimeout(500);
+        oscar.say(ward, text);
+        assertThat(phone.line("Triage")).containsText(text);
+      }
+
       phone.page().reload();
 
-      assertThat(phone.texts()).hasText(new String[] {"Bed 4 is due heparin", "Given"});
+      assertThat(phone.texts())
+          .hasText(new String[] {"Bed 4 is due heparin", "Given", "Thanks", "Bed 5 next"});
     }
   }
 }

@@ -377,7 +377,7 @@ interface Reader {
 /** News of the user's own devices, shown until it is dismissed. */
 interface Notice {
   id: string;
-  kind: "new-device" | "rebuilt" | "unsent" | "made-room" | "called";
+  kind: "new-device" | "rebuilt" | "unsent" | "made-room" | "called" | "spare-key";
   text: string;
   at: number;
 }

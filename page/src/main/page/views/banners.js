@@ -121,14 +121,17 @@ const went = ({ id, title }, more) =>
     () => go(id),
   );
 
+/** @param {Notice["kind"]} kind */
+const isAboutKeys = (kind) => kind === "new-device" || kind === "spare-key";
+
 /** @param {Notice} news */
 const notice = ({ id, kind, text }) =>
   banner(
     "caution",
-    kind === "new-device" ? "key" : "info",
+    isAboutKeys(kind) ? "key" : "info",
     html`<span class="notice-text">${text}</span>
       <button class="link" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
-    kind === "new-device" ? thisDevice : undefined,
+    isAboutKeys(kind) ? thisDevice : undefined,
   );
 
 function wrongClock() {

@@ -22,6 +22,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     /**
      * For an admin: a restore has left someone with the lesser of two rights, and she must choose.
      */
-    MEMBERS
+    MEMBERS,
+    /** The authority's key was replaced, which retired the user's spare keys. */
+    SPARE_KEY
   }
 }

@@ -116,7 +116,7 @@ final class DeviceParts {
     revocations = new Revocations(setup.trust(), store, clock);
     Runnable halt = () -> steps.task(news::onOutdated).soon();
     levels = new LevelWatch(setup.supported(), setup.trust(), store, revocations, halt);
-    succession = new SuccessionWatch(setup.trust().keys(), store, news::forgetForgeries);
+    succession = new SuccessionWatch(setup.trust().keys(), store, news::onSuccession);
     newDevices = new NewDevices(self, store, steps, listeners);
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, news::onDecrees);
     directory =

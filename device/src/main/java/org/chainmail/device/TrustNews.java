@@ -1,10 +1,14 @@
 package org.chainmail.device;
 
+import org.chainmail.client.Notice;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.protocol.evidence.Evidence;
 
 /** Passes a change in what the device may believe to the parts that it concerns. */
 final class TrustNews {
+  private static final String SPARE_KEYS_RETIRED =
+      "The hospital's key has been replaced, so no spare key from before then opens new messages or a shared PC. Make a new one, unless you have since.";
+
   private final DeviceParts parts;
 
   TrustNews(DeviceParts parts) {
@@ -21,10 +25,14 @@ final class TrustNews {
     parts.listeners.tell(DeviceListener::onOutdated);
   }
 
-  void forgetForgeries() {
+  void onSuccession() {
     parts.decrees.forgetForgeries();
     parts.loadedColleagues().doubtAll();
     parts.revocations.forgetForgeries();
+    if (parts.spareKeys.hasListedAny()) {
+      parts.listeners.notice(
+          new Notice("spare-keys-retired", Notice.Kind.SPARE_KEY, SPARE_KEYS_RETIRED, parts.steps.wallMillis()));
+    }
   }
 
   void onArchivedRevocations() {

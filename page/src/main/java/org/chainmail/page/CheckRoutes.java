@@ -41,7 +41,7 @@ record CheckRoutes(Session session, Updates updates, People people) {
   }
 
   private void compare(ConversationCore conversation, String text, Call call) {
-    if (!HeadCode.parse(text).conversation().equals(conversation.id())) {
+    if (!conversation.history().parts().contains(HeadCode.parse(text).conversation())) {
       throw Problem.badRequest("That code is for another conversation.");
     }
     Consumer<Compared> answer =

@@ -160,6 +160,10 @@ public final class SpareKeys {
         : listed.stream().filter(spare -> !revocations.isRevoked(spare.id())).toList();
   }
 
+  public boolean hasListedAny() {
+    return !listed.isEmpty();
+  }
+
   public void start() {
     listed = store.note(NOTE, in -> in.list(Certificate::read)).orElse(List.of());
     replacement.resume(() -> {});

@@ -59,15 +59,24 @@ class ReplacedKeyTest extends BrowserTest {
       phone.open("Triage").send("Bed 4 is free");
       assertThat(phone.saved("Bed 4 is free")).isVisible();
 
+      phone.press("Prepare for a lost phone");
+      phone.press("Make a recovery phrase");
+      phone.press("I have written them down");
+      phone.press("Done");
+
       replaceKey(root);
       oscar.say(ward, "On my way");
       assertThat(phone.saved("On my way")).isVisible();
       phone.page().reload();
+      phone.press("Show", phone.find(".banner:has-text('Make a new one')"));
+      assertThat(phone.button("Replace my spare key")).isVisible();
+      phone.keys("Escape");
 
       cluster.connectToAuthority().close();
       try (PageSite after = site()) {
         Tab tablet = browse(link(after)).join().open("Triage");
         assertThat(tablet.saved("Bed 4 is free")).isVisible();
+        assertThat(tablet.find(".banner:has-text('Make a new one')")).hasCount(0);
         tablet.send("Thank you");
         assertThat(phone.saved("Thank you")).isVisible();
       }

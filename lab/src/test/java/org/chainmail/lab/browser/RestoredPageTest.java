@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A restore concerns everybody, so each test has a hospital of its own. */
+/** A restore, or an outage of the authority, concerns everybody, so each test has a hospital of its own. */
 class RestoredPageTest extends BrowserTest {
   private Hospital hospital;
 
@@ -118,6 +118,42 @@ class RestoredPageTest extends BrowserTest {
     assertThat(his.line("Ward 7")).containsText("chest pain");
     hers.screenshot("closed-caller");
     his.screenshot("closed-called");
+  }
+
+  @Test
+  void colleaguesCompareThoughTheWardMovesToItsNewPartBetweenTheirCodes() throws IOException {
+    Clinician ada = enrol("Ada Stone");
+    Clinician ben = enrol("Ben Weber");
+    ConversationId ward = ada.found("Ward 7", ben);
+    ada.say(ward, "Bed 4 is free");
+    Tab hers = browse(ada).open("Ward 7");
+    Tab his = browse(ben).open("Ward 7");
+    announceRestore(ward);
+    assertThat(hers.find(".panel")).containsText("restored from a backup");
+    assertThat(his.find(".panel")).containsText("restored from a backup");
+    hers.find(".standing").click();
+    assertThat(hers.find("input.code[readonly]")).isVisible();
+
+    ben.say(ward, "we go on");
+    assertThat(hers.saved("we go on")).isVisible();
+    assertThat(his.saved("we go on")).isVisible();
+    his.find(".standing").click();
+    his.find("input.code[required]").fill(hers.find("input.code[readonly]").inputValue());
+    his.press("Compare");
+
+    assertThat(his.find("dialog .panel")).containsText("have the same messages");
+  }
+
+  @Test
+  void aMuteWhileTheAuthorityIsDownIsExplainedInWords() throws IOException {
+    Clinician ada = enrol("Ada Stone");
+    ada.found("Ward 7");
+    Tab hers = browse(ada).open("Ward 7");
+    hospital.cluster().authorityServer().stop();
+
+    hers.press("Mute");
+
+    assertThat(hers.find(".toast")).containsText("authority server could not be asked");
   }
 
   private void announceRestore(ConversationId ward) throws IOException {

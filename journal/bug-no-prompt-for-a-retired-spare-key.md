@@ -1,0 +1,9 @@
+# Nobody was asked for a new spare key after the authority's key was replaced
+
+**Found by** an independent check by a model, in Chromium. The only sign was inside *You and your devices*.
+
+**Cause.** The page looked for a retired key only after its own user had revoked or recovered.
+
+**Fix.** A device that adopts a succession, and knew of a spare key, gives a notice. The page's leads to *Replace my spare key*. Nothing asks the authority for it.
+
+**Test.** `ReplacedKeyTest`.

@@ -15,6 +15,11 @@
 **Other keys that were weighed.** The text must be sealed before the new spare key exists, so only a secret that reaches that key later would do. A conversation's key does, but every member has it,
 and a colleague at the same PC could read the drafts. The user's devices share no other secret. `SharedPcTest.whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged` stays expected to fail.
 
+**Two more were proposed** by [a check of that argument](arguments-that-were-checked.md). We followed both through the code, and built neither.
+
+- Seal it to the user's own devices too. The PC must then ask one of them to open it for the new sign-in, which is a new message between programs. This is the design to use once formats may change: the PC seals only a random key to each device, and a device seals that to the new spare key.
+- Seal it under the key of a conversation of one. Devices seat the records keeper in it like any other, so it would not be the user's alone. To exempt it, and to keep it out of every list, takes a new mark on a conversation.
+
 ## A fast clock, and a false reason
 
 **Found by** an independent check by a model, which read the first and saw the second.

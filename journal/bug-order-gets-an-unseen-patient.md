@@ -10,3 +10,20 @@ The first fix was only in the core, and the finder's script still showed the bug
 Two leads were mended with it. A reply in an untagged ward now names its question's patient. The longest text, which has no room to name one, goes without, still bound to the title's.
 
 **Tests.** `RepeatsIT`, `ConditionsTest`, `VersionsTest`.
+
+## What that fix missed
+
+**Found by** a later independent check by a model.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After `read --last 1`, or a feed's message in a `follow`, the order named the new patient | Any later index counted as having seen the tag | Only the tag itself counts, or a message that names its patient (`KnownTitle`) |
+| The same after a restore, with nothing read | Only the newest part was consulted | All parts are |
+| A reply took the patient of a correction that its author had skipped | Only `seen` was compared | So is `skipped` |
+| An order that 0.5.0 had queued went under the next patient | It had no condition | It gets one from its `seen` when the device starts |
+
+**Cost.** A program that has had only nameless messages since a new tag must name the patient itself.
+
+**Left.** A Java program that declares its own `seen` is taken at its word, and one that has read nothing of a restored ward's new part goes by that part's title.
+
+**Tests.** `RepeatsIT`, `VersionsTest`, `ConversationRoutesTest`.

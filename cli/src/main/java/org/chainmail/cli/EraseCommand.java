@@ -1,10 +1,10 @@
 package org.chainmail.cli;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;

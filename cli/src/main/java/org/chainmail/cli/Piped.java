@@ -102,8 +102,9 @@ final class Piped {
     return printed.sight(lastWithoutNews(seen, shown()));
   }
 
-  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle) {
-    return printed.aboutThePatientAt(() -> seen == null ? printed.lastRead() : seen, handle);
+  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle)
+      throws InterruptedException, ExecutionException {
+    return printed.aboutTheKnownPatient(seen, handle);
   }
 
   private long shown() {

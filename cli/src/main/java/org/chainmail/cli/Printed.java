@@ -1,13 +1,13 @@
 package org.chainmail.cli;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
-import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
@@ -17,6 +17,7 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
 import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What commands have printed of a conversation. Every command catches the device up, so what the
@@ -71,29 +72,32 @@ final class Printed {
         : reading.sight(this::givenToPrograms, head);
   }
 
-  /** A program is given only messages, whatever lies between them. */
-  long lastRead() {
-    long given = givenToPrograms(conversation.id()).seen().last();
-    long read = Math.max(0, reading.marks().own().seen().last());
-    return given <= read
-        ? read
-        : Item.messagesIn(conversation.before(given + 1, 1).join()).stream()
-            .mapToLong(Message::index)
-            .reduce(read, Math::max);
-  }
-
   /**
-   * A {@link Sight} passes over what is no message. So if its patient came after an index, this has
-   * a send refused.
+   * A {@link Sight} passes over what is no message. So this has a send refused if its author has
+   * not been told of the present patient.
+   *
+   * @param seen how far a program says that it has read in this part
    */
-  Conversation aboutThePatientAt(LongSupplier read, Conversation handle) {
+  Conversation aboutTheKnownPatient(@Nullable Long seen, Conversation handle)
+      throws InterruptedException, ExecutionException {
     Optional<Patient> now =
         DeviceAction.stored(conversation).map(Summary::title).flatMap(Patient::inTitle);
     if (now.isEmpty()) {
       return handle;
     }
+    Map<ConversationId, Spans> read = new HashMap<>();
+    Map<ConversationId, Spans> given = new HashMap<>();
+    for (Conversation part : Successors.partsOf(device, conversation)) {
+      read.put(part.id(), new Reading(device, part).marks().own().seen());
+      given.put(part.id(), givenToPrograms(part.id()).seen());
+    }
+    if (seen != null) {
+      read.computeIfPresent(
+          conversation.id(), (_, it) -> it.through(seen).plus(Spans.of(seen, seen)));
+      given.computeIfPresent(conversation.id(), (_, it) -> it.through(seen));
+    }
     return conversation
-        .titleAsSeenAt(read.getAsLong())
+        .titleKnownFrom(read, given)
         .join()
         .map(title -> new Condition.About(Patient.inTitle(title)))
         .filter(then -> !then.patient().equals(now))

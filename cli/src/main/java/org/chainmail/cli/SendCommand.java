@@ -126,8 +126,7 @@ final class SendCommand extends DeviceAction {
         aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());
     SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
     if (!feed && correct == null && reply == null && about.patient().isEmpty()) {
-      Printed printed = new Printed(device, conversation);
-      conversation = printed.aboutThePatientAt(printed::lastRead, conversation);
+      conversation = new Printed(device, conversation).aboutTheKnownPatient(null, conversation);
     }
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;

@@ -116,6 +116,10 @@ class RepeatsIT extends SharedWard {
                 .replace('\'', '"')));
     assertThat(pipe.succeeds().out()).contains("patient_changed");
 
+    ward.as("charge", "send", bed, "the lifts are out", "--feed").succeeds();
+    ward.as("locum", "read", bed, "--last=1").succeeds();
+    ward.as("locum", "send", bed, "10 units").exitsWith(Exit.REFUSED);
+
     ward.as("locum", "read", bed).succeeds();
     ward.as("locum", "send", bed, "fluids").succeeds();
   }

@@ -1,11 +1,12 @@
 package org.chainmail.client;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -208,9 +209,16 @@ public final class Conversation
     return change(new Control.Members(List.of(), List.copyOf(seats), users));
   }
 
-  /** The title that this user knows, if they have read through an index and no further. */
-  public CompletableFuture<Optional<String>> titleAsSeenAt(long index) {
-    return thread.call(core -> core.conversation(id()).history().titleAsSeenAt(index));
+  /**
+   * The title whose patient the user has been told of, by a change of title that was shown or a
+   * message that names that patient. Empty if nothing was shown.
+   *
+   * @param read what was shown of each part
+   * @param given where only the messages were shown
+   */
+  public CompletableFuture<Optional<String>> titleKnownFrom(
+      Map<ConversationId, Spans> read, Map<ConversationId, Spans> given) {
+    return thread.call(core -> core.conversation(id()).history().titleKnownFrom(read, given));
   }
 
   /** Those whom a pending change of this device would seat. */

@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.client.content.Condition;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +20,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Extension;
 import org.chainmail.client.content.ReadMark;
@@ -168,9 +168,11 @@ public final class Boards {
     }
     sends.forEach(
         (send, channel) -> {
-dismissTriesBefore(send, channel, id);
+          dismissTriesBefore(send, channel, id);
           markIfUnmarked(channel);
-          channel.requiring(new Condition.NotYetPosted()).send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
+          channel
+              .requiring(new Condition.NotYetPosted())
+              .send(notice, SendOptions.DEFAULT.asFeed().withId(send), SendWatcher.NONE);
         });
     return List.copyOf(sends.keySet());
   }

@@ -61,7 +61,10 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
               ? Optional.empty()
               : Optional.of(
                   !(send.intent() instanceof Outgoing.Post post
-                      && Boards.isPostedIn(new ConversationHistory(state.id(), parts), parts.user(), post.payload())));
+                      && Boards.isPostedIn(
+                          new ConversationHistory(state.id(), parts),
+                          parts.user(),
+                          post.payload())));
       case Condition.OnCall(UserId role) ->
           Optional.of(
               parts.decrees.rota(role).isEmpty()

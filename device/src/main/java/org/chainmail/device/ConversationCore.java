@@ -1,12 +1,11 @@
 package org.chainmail.device;
 
-import org.chainmail.client.content.Place;
-import java.util.OptionalLong;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
@@ -31,6 +30,7 @@ import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ExpiryRemarks;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
@@ -185,7 +185,7 @@ public final class ConversationCore {
         Content.citationIn(given).isPresent()
             && !required.contains(new Condition.About(Optional.empty()));
     Optional<Condition.StillAbout> question =
-        goesByItsQuestion ? implied.ofReply(given, options.seen()) : Optional.empty();
+        goesByItsQuestion ? implied.ofReply(given, options) : Optional.empty();
     Payload payload = implied.naming(question.flatMap(Condition.StillAbout::patient), given);
     if (question.isPresent()
         && question.get().patient().equals(Content.in(payload).flatMap(Content::patient))) {
@@ -255,12 +255,7 @@ public final class ConversationCore {
             && parts.readiness.hasCaughtUp()
             && !options.skipped().contains(0)
             && newestState().view().access().role().isEmpty();
-    boolean goesByTitle =
-        (patient.isPresent() || knowsOfNone)
-            && Content.in(payload)
-                .filter(
-                    it -> it.isRemark() || it.corrects().isPresent() || it.patient().isPresent())
-                .isEmpty();
+    boolean goesByTitle = (patient.isPresent() || knowsOfNone) && Content.goesByTitle(payload);
     return goesByTitle ? Optional.of(new Condition.About(patient)) : Optional.empty();
   }
 
@@ -434,7 +429,7 @@ public final class ConversationCore {
                     it instanceof Condition.Titled
                         || it instanceof Condition.About
                         || it instanceof Condition.NoRepeat
- || it instanceof Condition.SparesTheRest)
+                        || it instanceof Condition.SparesTheRest)
             .toList();
     if (!isMisused(send, intent, watcher)) {
       holding(send).outbox().enqueue(send, intent, binding, SendOptions.DEFAULT.expiry(), watcher);

@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.ReadMark;
@@ -28,7 +30,6 @@ import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ExportParts;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.keys.Titles;
 import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.protocol.ConversationId;
@@ -48,9 +49,14 @@ public final class ConversationHistory implements MessageSource {
     this.parts = parts;
   }
 
-  /** The title that this user knows, if they have read through an index and no further. */
-  public Optional<String> titleAsSeenAt(long index) {
-    return Titles.asSeenAt(index, active().state);
+  /** See {@link KnownTitle}. A part that is left out has not been read. */
+  public Optional<String> titleKnownFrom(
+      Map<ConversationId, Spans> read, Map<ConversationId, Spans> given) {
+    return new KnownTitle(
+            parts,
+            it -> read.getOrDefault(it, Spans.NONE),
+            it -> given.getOrDefault(it, Spans.NONE))
+        .in(parts());
   }
 
   public Optional<Long> metAtMillis() {

@@ -262,6 +262,7 @@ final class DeviceParts {
     spareKeys.start();
 
     NotedTitles.moveIntoSends(store);
+    NotedTitles.bindToPatients(store, id -> conversations.get(id).state);
     OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees, takeUpCalls);
     others.adoptSendsLeft();
     if (CopiedStore.isBehind(store)) {

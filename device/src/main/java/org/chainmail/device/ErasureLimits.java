@@ -6,10 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Version;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.wards.ErasureCut;
@@ -66,18 +71,47 @@ final class ErasureLimits {
     List<ConversationId> line = parts.wardParts.line(part);
     List<Message> corrections = new ArrayList<>();
     for (ConversationId each : line) {
-      Optional<Finding> obstacle = scanOf(each).collect(each.equals(part) ? wanted : 0, corrections);
+      Optional<Finding> obstacle =
+          scanOf(each).collect(each.equals(part) ? wanted : 0, corrections);
       if (obstacle.isPresent()) {
         return obstacle.get();
       }
     }
-    if (corrections.isEmpty()) {
+    List<ConversationId> earlier = parts.wardParts.before(part);
+    if (corrections.isEmpty() && earlier.isEmpty()) {
       return new Limit(wanted);
     }
     corrections.removeIf(it -> it.conversation().equals(part));
-    return scanOf(part)
-        .collect(0, corrections)
-        .orElseGet(() -> new Limit(ErasureCut.atMost(wanted, line, corrections)));
+    Optional<Finding> obstacle = scanOf(part).collect(0, corrections);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
+    }
+    long cut =
+        corrections.stream()
+            .filter(it -> it.conversation().equals(part) && replacesWhatIsKept(it, earlier))
+            .mapToLong(Message::index)
+            .reduce(wanted, Math::min);
+    return new Limit(ErasureCut.atMost(cut, line, corrections));
+  }
+
+  /** Within a part a version goes before its correction. Across parts nothing else sees to that. */
+  private boolean replacesWhatIsKept(Message correction, List<ConversationId> earlier) {
+    Content content = correction.content().orElseThrow();
+    return Stream.of(content.corrects(), content.version().flatMap(Version::first))
+        .flatMap(Optional::stream)
+        .filter(cited -> !holds(correction.conversation(), cited))
+        .anyMatch(cited -> earlier.stream().anyMatch(part -> mayKeep(part, cited)));
+  }
+
+  private boolean mayKeep(ConversationId part, Citation cited) {
+    ConversationState state = parts.conversations.get(part).state;
+    boolean isUnseen = !state.exists() || cited.index() < state.view().origin().oldest();
+    return cited.index() >= state.erasedBefore() && (isUnseen || holds(part, cited));
+  }
+
+  private boolean holds(ConversationId part, Citation cited) {
+    return parts.store.entries(part, cited.index(), cited.index()).stream()
+        .anyMatch(stored -> stored.hash().equals(cited.hash()));
   }
 
   private Scan scanOf(ConversationId part) {

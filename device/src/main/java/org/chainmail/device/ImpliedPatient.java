@@ -2,11 +2,11 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
@@ -24,16 +24,16 @@ import org.chainmail.protocol.MalformedException;
  */
 record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<SendId> send) {
   /** That of the message which it answers, as its author saw that. Empty if there is none. */
-  Optional<Condition.StillAbout> ofReply(Payload payload, OptionalLong seen) {
+  Optional<Condition.StillAbout> ofReply(Payload payload, SendOptions sight) {
     return Content.citationIn(payload).filter(cited -> cited.kind() == Citation.Kind.REPLY).stream()
         .flatMap(
             cited ->
                 history.parts().stream()
-                    .flatMap(part -> in(history.of(part), cited, seen).stream()))
+                    .flatMap(part -> in(history.of(part), cited, sight).stream()))
         .findAny();
   }
 
-  private Optional<Condition.StillAbout> in(MessageSource part, Citation cited, OptionalLong seen) {
+  private Optional<Condition.StillAbout> in(MessageSource part, Citation cited, SendOptions sight) {
     return part.tryBetween(cited.index(), cited.index())
         .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
         .filter(answered -> answered.content().filter(it -> !it.isRemark()).isPresent())
@@ -41,7 +41,7 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
             answered -> {
               ConversationReading reading = new ConversationReading(parts.user(), part);
               Message version = reading.latest(answered, List.of()).standing();
-              while (!version.hash().equals(answered.hash()) && isUnread(version, seen)) {
+              while (!version.hash().equals(answered.hash()) && isUnread(version, sight)) {
                 version =
                     reading
                         .annotationsSince(answered.index(), part.summary())
@@ -58,10 +58,11 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
             });
   }
 
-  private boolean isUnread(Message version, OptionalLong seen) {
+  private boolean isUnread(Message version, SendOptions sight) {
     return !version.author().equals(parts.user())
         && version.conversation().equals(history.summary().id())
-        && version.index() > seen.orElse(Long.MAX_VALUE);
+        && (version.index() > sight.seen().orElse(Long.MAX_VALUE)
+            || sight.skipped().contains(version.index()));
   }
 
   /** A question that names nobody may have been asked under an earlier title. */

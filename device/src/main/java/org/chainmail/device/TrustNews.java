@@ -1,7 +1,7 @@
 package org.chainmail.device;
 
-import org.chainmail.client.Notice;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Notice;
 import org.chainmail.protocol.evidence.Evidence;
 
 /** Passes a change in what the device may believe to the parts that it concerns. */
@@ -31,7 +31,11 @@ final class TrustNews {
     parts.revocations.forgetForgeries();
     if (parts.spareKeys.hasListedAny()) {
       parts.listeners.notice(
-          new Notice("spare-keys-retired", Notice.Kind.SPARE_KEY, SPARE_KEYS_RETIRED, parts.steps.wallMillis()));
+          new Notice(
+              "spare-keys-retired",
+              Notice.Kind.SPARE_KEY,
+              SPARE_KEYS_RETIRED,
+              parts.steps.wallMillis()));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.page;
 
-import org.chainmail.device.Boards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Place;
+import org.chainmail.device.Boards;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;

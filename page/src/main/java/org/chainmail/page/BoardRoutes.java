@@ -54,7 +54,8 @@ record BoardRoutes(Session session, Consumer<ConversationId> onChanged) {
     Fields asked = call.request().json();
     session
         .device()
-        .catchUp(call.then(_ -> awaitReceipts(asked, post(asked), call, call.whenSaved(call::answer))));
+        .catchUp(
+            call.then(_ -> awaitReceipts(asked, post(asked), call, call.whenSaved(call::answer))));
   }
 
   private List<SendId> post(Fields asked) {

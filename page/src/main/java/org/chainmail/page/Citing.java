@@ -56,7 +56,9 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
                   excerpts(message).of(standing),
                   Legible.text(words),
                   next.urgent(),
-                  fileToCome(part, latest, next).map(PickedFile::label).orElse(Excerpts.fileOf(next)),
+                  fileToCome(part, latest, next)
+                      .map(PickedFile::label)
+                      .orElse(Excerpts.fileOf(next)),
                   Excerpts.patientOf(next),
                   people.of(next.mentioned()),
                   latest.unsent().isEmpty()

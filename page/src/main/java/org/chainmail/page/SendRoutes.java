@@ -75,9 +75,15 @@ record SendRoutes(
             // One that is still uploading goes with this version too, since the other may not land.
             List<PickedFile> own =
                 keepsFile
-                    ? citing.fileToCome(conversation, citing.latest(original), draft).stream().toList()
+                    ? citing.fileToCome(conversation, citing.latest(original), draft).stream()
+                        .toList()
                     : files;
-            post(conversation, message, keepsFile && own.isEmpty() ? draft : draft.withoutFile(), own, call);
+            post(
+                conversation,
+                message,
+                keepsFile && own.isEmpty() ? draft : draft.withoutFile(),
+                own,
+                call);
           });
       return;
     }
@@ -131,7 +137,12 @@ record SendRoutes(
   }
 
   /** Its draft goes in the same commit, so that no tab can send it again. */
-  private void post(ConversationCore conversation, Fields message, Content content, List<PickedFile> files, Call call) {
+  private void post(
+      ConversationCore conversation,
+      Fields message,
+      Content content,
+      List<PickedFile> files,
+      Call call) {
     var _ = content.toPayload(); // What is too long is refused before any file is kept.
     SendOptions options = optionsOf(conversation, message);
     if (!unfinished.wasSent(options.id().orElseThrow())) {

@@ -62,7 +62,8 @@ class BoardRoutesTest {
     hospital.pass(Duration.ofSeconds(20));
     next.cutOff();
     next.inStep(
-        (device, _) -> device.boards().post(BOARD, SendId.parse(WritingTest.id(1)), "Lifts are out"));
+        (device, _) ->
+            device.boards().post(BOARD, SendId.parse(WritingTest.id(1)), "Lifts are out"));
     post();
     next.reconnect();
     hospital.pass(Duration.ofSeconds(30));

@@ -7,11 +7,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.PageWard.User;
@@ -105,6 +108,33 @@ class ConversationRoutesTest extends WritingTest {
     user.inStep((_, page) -> page.handle(new Request("GET", "updates", new byte[0]), stream));
     hospital.pass(Duration.ofSeconds(5));
     return lines;
+  }
+
+  @Test
+  void anOrderThatReleaseFiveQueuedDoesNotGoUnderTheNextPatient() {
+    MemoryStore store = new MemoryStore();
+    User bot = hospital.enrol("bot", store);
+    ConversationId bed =
+        hospital.found(
+            Patient.retitled("Bed 4", Optional.of(new Patient("Ann", "1"))), doctor, bot);
+    hospital.pass(Duration.ofSeconds(5));
+    bot.cutOff();
+    doctor.inStep(
+        (device, _) ->
+            device
+                .conversation(bed)
+                .tag(Optional.of(new Patient("Zed", "9")), device.newSendId(), SendWatcher.NONE));
+    Outgoing.Post post =
+        new Outgoing.Post(Payload.ofText("40 units"), 0, Spans.NONE, false, List.of());
+    SendId id = new SendId(1, 1);
+    store.put(new Outgoing(id, bed, post, 1, Long.MAX_VALUE / 4, false, null, Outcome.PENDING));
+
+    bot.reconnect();
+    bot.restart();
+    hospital.pass(Duration.ofSeconds(30));
+
+    assertThat(store.outgoing(id).outcome())
+        .isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
   }
 
   @Test

@@ -103,7 +103,10 @@ class UploadsTest extends WritingTest {
   @Test
   void aCorrectionThatDropsTheFileDoesNotWaitForIt() {
     send(1, "10 mg", Map.of());
-    send(2, "5 mg", Map.of("cites", Map.of("kind", "correction", "index", 1), "files", List.of(scan)));
+    send(
+        2,
+        "5 mg",
+        Map.of("cites", Map.of("kind", "correction", "index", 1), "files", List.of(scan)));
     Map<String, ?> second =
         Map.of("kind", "correction", "index", 1, "after", List.of(id(2)), "dropsFile", true);
 

@@ -221,6 +221,13 @@ public record Content(
     return with(patient.toExtension());
   }
 
+  /** Whether readers take a message to be about its conversation's patient. */
+  public static boolean goesByTitle(Payload payload) {
+    return in(payload)
+        .filter(it -> it.isRemark() || it.corrects().isPresent() || it.patient().isPresent())
+        .isEmpty();
+  }
+
   public Optional<Patient> patient() {
     return extension(Patient.EXTENSION).flatMap(Patient::in);
   }

@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import org.chainmail.device.syncing.ScoutedPages;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.step.Steps;
+import org.chainmail.device.syncing.ScoutedPages;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;

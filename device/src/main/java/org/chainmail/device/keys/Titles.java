@@ -124,10 +124,19 @@ public final class Titles {
       for (RosterStep step : view.roster().steps().reversed()) {
         if (step.control() instanceof Control.Rename rename
             && (step.index() <= seen || step.sender().equals(state.user()))) {
-          return Sealing.openTitle(view.keyring().keys(), rename);
+          return opened(rename, state);
         }
       }
     }
+    return atFounding(state);
+  }
+
+  public static Optional<String> opened(Control.Rename rename, ConversationState state) {
+    return Sealing.openTitle(state.view().keyring().keys(), rename);
+  }
+
+  public static Optional<String> atFounding(ConversationState state) {
+    View view = state.view();
     return Optional.of(view.keyring().title())
         .filter(it -> !it.isEmpty() && !view.awaitsEarlierTitle());
   }

@@ -101,16 +101,16 @@ public final class ConditionCheck {
 
   /**
    * An offered head stands for entries that are racing this one, unseen. To wait for them costs a
-   * send its turn in a crowd, so only those do that could reach the wrong patient or reader,
-   * double a notice, or erase what a racing correction needs.
+   * send its turn in a crowd, so only those do that could reach the wrong patient or reader, double
+   * a notice, or erase what a racing correction needs.
    */
   private static boolean followsOnlyVerifiedHeads(Outgoing send) {
     return send.conditions().stream()
         .anyMatch(
             it ->
                 it instanceof Condition.ChatWith
- || it instanceof Condition.NotYetPosted
- || it instanceof Condition.SparesTheRest
+                    || it instanceof Condition.NotYetPosted
+                    || it instanceof Condition.SparesTheRest
                     || (it instanceof Condition.About && !it.equals(NO_PATIENT)));
   }
 

@@ -30,7 +30,8 @@ record SendAges(Steps steps, DeviceStore store, AuthorityClock clock) {
     }
     long ahead = Math.max(0, send.writtenAtMillis() - steps.wallMillis());
     // It was set back for a time that nothing measured, so the send may be of any age.
-    long setBack = ahead > Lapses.JITTER_MILLIS ? send.expiresAtMillis() - steps.wallMillis() : ahead;
+    long setBack =
+        ahead > Lapses.JITTER_MILLIS ? send.expiresAtMillis() - steps.wallMillis() : ahead;
     Hash secret = (old == null ? newStamp() : old).secret();
     Outgoing own = send.stamped(new Outgoing.Stamp(name, settingMillis() + setBack, secret));
     store.put(own);

@@ -3,9 +3,9 @@ package org.chainmail.lab.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
+import java.util.List;
 import org.chainmail.client.content.Content;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +20,9 @@ class QuotingTest extends WardTest {
     }
     for (String tooLong :
         List.of(
-            "Give ten units of insulin" + " and then, once the porter has come,".repeat(3) + " IF she eats",
+            "Give ten units of insulin"
+                + " and then, once the porter has come,".repeat(3)
+                + " IF she eats",
             "Give\nten\nIF she wakes",
             "Give 12" + " 500".repeat(30) + " units",
             "1250000".repeat(20) + " units",

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A restore, or an outage of the authority, concerns everybody, so each test has a hospital of its own. */
+/**
+ * A restore, or an outage of the authority, concerns everybody, so each test has a hospital of its
+ * own.
+ */
 class RestoredPageTest extends BrowserTest {
   private Hospital hospital;
 

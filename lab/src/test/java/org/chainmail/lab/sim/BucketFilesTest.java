@@ -3,18 +3,18 @@ package org.chainmail.lab.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.client.Refusal;
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
@@ -331,9 +331,11 @@ class BucketFilesTest {
     assertThat(it.outcomeOf(it.sister, new Control.Erase(last)))
         .isEqualTo(new Outcome.Refused(Refusal.ERASES_TOO_MUCH));
     OptionalLong limit =
-        it.await(it.sister, (core, result) -> core.conversation(it.ward).erasableBefore(last, result));
+        it.await(
+            it.sister, (core, result) -> core.conversation(it.ward).erasableBefore(last, result));
     assertThat(limit).hasValue(last - 1);
-    assertThat(it.outcomeOf(it.sister, new Control.Erase(last - 1))).isInstanceOf(Outcome.Saved.class);
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(last - 1)))
+        .isInstanceOf(Outcome.Saved.class);
     assertThat(it.tryDownload(replacement)).as("the chart that stands").isInstanceOf(byte[].class);
   }
 

@@ -15,6 +15,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
@@ -322,6 +323,75 @@ class VersionsTest extends RestorableWard {
                 whole(tablet, it -> it.conversation(ward).history().transcript(Long::toString)),
                 UTF_8))
         .contains("CORRECTED: #2 of part " + partsOn(tablet).getLast() + " stands instead");
+  }
+
+  @Test
+  void aCorrectionIsErasedOnlyAfterWhatItReplacedInAnEarlierPart() {
+    post(doctor, Content.of("5000 units"));
+    Message first = held(doctor, "5000 units");
+    restoreAndGoOn();
+    post(doctor, Content.of("1000 units").correcting(first));
+    Message second = held(sister, "1000 units");
+
+    assertThat(erasureThrough(second)).isEqualTo(new Outcome.Refused(Refusal.ERASES_TOO_MUCH));
+    assertThat(erasureThrough(first)).isInstanceOf(Outcome.Saved.class);
+    assertThat(erasureThrough(second)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private Outcome erasureThrough(Message last) {
+    SendId order = now(sister, DeviceCore::newSendId);
+    sister.run(
+        it ->
+            it.conversation(last.conversation())
+                .change(new Control.Erase(last.index() + 1), order, SendWatcher.NONE));
+    settle();
+    return now(sister, it -> it.outcome(order).orElseThrow());
+  }
+
+  @Test
+  void aReplyIsRefusedIfItsAuthorSkippedTheChangeOfItsQuestionsPatient() {
+    post(nurse, Content.of("insulin?").about(ADA));
+    Message question = held(doctor, "insulin?");
+    post(nurse, Content.of("for Bo").about(new Patient("Bo Lind", "456")).correcting(question));
+    post(nurse, Content.of("the lifts are out"));
+    long change = question.index() + 1;
+
+    post(
+        doctor,
+        ward,
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, question)),
+        PATIENT.withSeen(change + 1).withSkipped(Spans.of(change, change)));
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
+  }
+
+  @Test
+  void theTitleThatAnAuthorKnowsIsNotMovedByARestoreOrAMessageThatNamesNobody() {
+    tag(ADA);
+    post(nurse, Content.of("insulin?"));
+    Spans throughQuestion = Spans.of(0, held(doctor, "insulin?").index());
+    tag(new Patient("Bo Lind", "456"));
+    restoreAndGoOn();
+    ConversationId next = partsOn(doctor).getLast();
+    post(nurse, next, Content.of("the lifts are out"), PATIENT.asFeed());
+    Map<ConversationId, Spans> given =
+        Map.of(
+            ward, throughQuestion, next, Spans.of(held(doctor, "the lifts are out").index(), 100));
+
+    assertThat(titleKnownFrom(given)).contains("Ada Osei");
+    post(nurse, next, Content.of("fluids?").about(new Patient("Bo Lind", "456")), PATIENT);
+    assertThat(titleKnownFrom(given)).contains("Bo Lind");
+  }
+
+  private void tag(Patient patient) {
+    sister.run(
+        it -> it.conversation(ward).tag(Optional.of(patient), it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  private String titleKnownFrom(Map<ConversationId, Spans> given) {
+    return now(doctor, it -> it.conversation(ward).history().titleKnownFrom(Map.of(), given))
+        .orElseThrow();
   }
 
   @Test

@@ -1,0 +1,79 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.keys.Titles;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+
+/**
+ * The title whose patient an author has been told of. To have read past a change of title is not
+ * enough: she must have made it, been shown it, or been shown a message that names its patient.
+ *
+ * @param read what she was shown of each part
+ * @param given those of which she was shown only the messages
+ */
+record KnownTitle(
+    DeviceParts parts,
+    Function<ConversationId, Spans> read,
+    Function<ConversationId, Spans> given) {
+  private static final int ENTRIES_SEARCHED = 1024;
+
+  /** Failing all that, the first under which she read anything. Empty if she has read nothing. */
+  Optional<String> in(List<ConversationId> ward) {
+    Optional<String> firstRead = Optional.empty();
+    for (ConversationId id : ward.reversed()) {
+      ActiveConversation part = parts.conversations.get(id);
+      if (!part.state.exists()) {
+        continue;
+      }
+      Spans left = read.apply(id).plus(given.apply(id));
+      for (RosterStep step : part.state.view().roster().steps().reversed()) {
+        if (!(step.control() instanceof Control.Rename rename)) {
+          continue;
+        }
+        Optional<String> title = Titles.opened(rename, part.state);
+        if (step.sender().equals(parts.user()) || read.apply(id).contains(step.index())) {
+          return title;
+        }
+        List<Message> under = messagesIn(left.minus(left.through(step.index())), part);
+        if (namePatientOf(title, under)) {
+          return title;
+        }
+        firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;
+        left = left.through(step.index());
+      }
+      Optional<String> title = Titles.atFounding(part.state);
+      List<Message> under = messagesIn(left, part);
+      if (namePatientOf(title, under)) {
+        return title;
+      }
+      firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;
+    }
+    return firstRead;
+  }
+
+  private static List<Message> messagesIn(Spans shown, ActiveConversation part) {
+    if (shown.isEmpty()) {
+      return List.of();
+    }
+    long from = Math.max(part.state.view().origin().oldest(), shown.last() - ENTRIES_SEARCHED);
+    return Item.messagesIn(part.timeline().stored(from, shown.last()).orElse(List.of())).stream()
+        .filter(it -> shown.contains(it.index()))
+        .toList();
+  }
+
+  private static boolean namePatientOf(Optional<String> title, List<Message> messages) {
+    Optional<Patient> patient = title.flatMap(Patient::inTitle);
+    return patient.isPresent()
+        && messages.stream().anyMatch(it -> it.content().flatMap(Content::patient).equals(patient));
+  }
+}

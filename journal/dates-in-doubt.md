@@ -33,6 +33,7 @@ The flag is in the letter and not in an extension, since it is known only at sea
 
 A send that was found dated in the future was taken to be new, and so got its whole life again. Nothing measured how long the machine was off, so it now expires, and its author is told.
 The cost is that a send with hours to live expires too. Test: `ClockJumpsTest`, which had been expected to fail.
+`ClockSetRightTest` had asked that such a send go after 20 s. The device sees the same there as after 10 minutes, so that case now asks for expiry.
 
 If the clock has passed the time of writing again, nothing shows that it was set. A new test there is expected to fail.
 Expiring every send at a restart would end that, but a browser restarts at each reload.

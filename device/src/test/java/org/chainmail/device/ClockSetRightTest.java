@@ -63,12 +63,21 @@ class ClockSetRightTest {
     assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aClockThatIsSetBackExpiresNothingEarly(boolean reboots) {
+  /** Twenty seconds look just like fifty minutes. */
+  @Test
+  void aSendExpiresIfNothingMeasuredHowLongAClockThatWasSetBackWasOff() {
+    SendId send = writeOfflineBy(Duration.ofHours(1), Duration.ofMinutes(2));
+    doctor.host.boots++;
+
+    returnAfter(Duration.ofSeconds(20), Duration.ZERO);
+
+    assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  @Test
+  void aClockThatIsSetBackExpiresNothingEarly() {
     SendId send = writeOfflineBy(Duration.ofHours(1), Duration.ofMinutes(2));
     long written = ward.wallMillis();
-    doctor.host.boots += reboots ? 1 : 0;
 
     returnAfter(Duration.ofSeconds(20), Duration.ZERO);
 

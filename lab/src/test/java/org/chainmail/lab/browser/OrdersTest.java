@@ -119,7 +119,7 @@ class OrdersTest extends WardTest {
 
     assertThat(tab.saved("Tamponade in bed 4")).isVisible();
     pieces.release();
-    assertThat(tab.saved("echo.dcm")).isVisible();
+    assertThat(tab.find("[data-index]").getByText("echo.dcm")).isVisible();
   }
 
   @Test

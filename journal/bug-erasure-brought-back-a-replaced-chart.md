@@ -14,6 +14,8 @@ A second check showed that a device without the key saw no corrections, and eras
 That also covers a correction that lands while the order waits, and one in a later part. The order is refused and not shortened, since "saved" would claim an erasure that was not ordered.
 `erasableBefore` gives a safe index, and `erase` uses it. An admin's later sends in that ward wait while her device reads, or fetches, what the order keeps.
 
+Our first version looped within one step on a device that lacked older entries: each check asked for them, which woke the outbox to check again. `ErasureAfterRestoreTest` caught it. A device now has one such request open for each place.
+
 **Across a restore.** A later check showed both directions. Erasing an old part took a file from a version in its successor, which the rule above covers.
 Erasing a successor took a correction or a withdrawal, and left what it had replaced readable. An order now stops before a correction of a message that an earlier part still keeps (`VersionsTest`).
 

@@ -16,6 +16,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
@@ -40,9 +41,10 @@ import org.chainmail.protocol.MalformedException;
  * never waits, and starts to fetch what it lacks.
  */
 public final class ConversationHistory implements MessageSource {
+  private static final long PAUSE_MILLIS = 100;
+
   private final ConversationId id;
   private final DeviceParts parts;
-  private boolean fetching;
 
   ConversationHistory(ConversationId id, DeviceParts parts) {
     this.id = id;
@@ -250,9 +252,12 @@ public final class ConversationHistory implements MessageSource {
 
   @Override
   public void prefetch(long index) {
-    if (!fetching && parts.relay.isOnline()) {
-      fetching = true;
-      from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
+    // Each fetch wakes the outbox, whose conditions would ask for another in the same step.
+    Place wanted = new Place(id, index);
+    if (parts.relay.isOnline() && parts.prefetching.add(wanted)) {
+      Runnable end =
+          () -> parts.steps.task(() -> parts.prefetching.remove(wanted)).in(PAUSE_MILLIS);
+      from(index, 1, Callback.of(_ -> end.run(), _ -> end.run()));
     }
   }
 

@@ -1,9 +1,12 @@
 package org.chainmail.device;
 
 import com.google.common.base.Suppliers;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.RecentAuthors;
@@ -93,6 +96,7 @@ final class DeviceParts {
   final Attention attention = new Attention(this);
   final Unwoken unwoken = new Unwoken(this);
   final Supplier<ErasureLimits> erasureLimits = Suppliers.memoize(() -> new ErasureLimits(this));
+  final Set<Place> prefetching = new HashSet<>(0);
   private final AuthorityQuestions authority;
 
   DeviceParts(Setup setup, Host host) {

@@ -11,6 +11,6 @@ Parts are erased oldest first, and a failure stops the rest. A device that lacks
 
 **Cost.** It needs every part's shard and keys. A device keeps its copies of an erased part for weeks, and until then `--before` spares the later corrections of those.
 
-**Left.** A program's own `eraseBefore` makes no such check.
+A program's own `eraseBefore` is [checked by the device](bug-erasure-brought-back-a-replaced-chart.md). So is each order of `erase`, which tells it of the other cuts.
 
 **Test.** `ErasureCutTest` cuts a restored ward at every message, in one part and in both.

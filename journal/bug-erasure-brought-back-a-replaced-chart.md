@@ -12,7 +12,7 @@ A second check showed that a device without the key saw no corrections, and eras
 
 **Programs.** The rule was at first in the command, so Java's `eraseBefore` still did the harm. It is now a condition of every order, which the device checks each time that it signs one (`ErasureLimits`).
 That also covers a correction that lands while the order waits, and one in a later part. The order is refused and not shortened, since "saved" would claim an erasure that was not ordered.
-`erasableBefore` gives a safe index, and `erase` uses it. An admin's later sends in that ward wait while her device reads, or fetches, what the order keeps.
+`erasableBefore` gives a safe index for one part. An admin's later sends in that ward wait while her device reads, or fetches, what the order keeps.
 
 Our first version looped within one step on a device that lacked older entries: each check asked for them, which woke the outbox to check again. `ErasureAfterRestoreTest` caught it. A device now has one such request open for each place.
 

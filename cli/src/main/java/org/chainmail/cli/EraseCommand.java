@@ -1,16 +1,28 @@
 package org.chainmail.cli;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Place;
+import org.chainmail.device.wards.ErasureCut;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -54,15 +66,21 @@ final class EraseCommand extends DeviceAction {
       throw new CommandFailure(
           "Numbers start again after a restore, so nothing was ordered. Give the id of a part, which 'read' shows, in place of the title.");
     }
+    List<Conversation> history = Successors.partsOf(device, conversation);
+    for (Conversation part : history) {
+      if (history.size() > 1 && !catchesUp(part)) {
+        throw new CommandFailure(noAnswer() + " Nothing was ordered.");
+      }
+    }
     if (cutoff.before == null) {
-      return eraseExpired(Successors.partsOf(device, conversation), cutoffMillis(device));
+      return eraseExpired(history, cutoffMillis(device));
     }
     long head = conversation.summary().get().head().index();
     if (cutoff.before > head + 1) {
       throw new CommandFailure(
           "The conversation ends at %d, so nothing was ordered.".formatted(head));
     }
-    return order(conversation, cutoff.before);
+    return order(history, Map.of(conversation.id(), cutoff.before));
   }
 
   /** Erasure cannot be undone, so a message must be old by two clocks. */
@@ -79,20 +97,16 @@ final class EraseCommand extends DeviceAction {
   /** Every part that restores have made, since retention is about the whole history. */
   private int eraseExpired(List<Conversation> parts, long cutoffMillis) throws Exception {
     int worst = Exit.DONE;
-    boolean any = false;
-    if (parts.getFirst().summary().get().charter().restored().isPresent()) {
+    Map<ConversationId, Long> wanted = new HashMap<>();
+    if (lacksTheStartOf(parts)) {
       tell(
           "This device lacks the part from before a restore, so nothing there was ordered erased.");
       worst = Exit.PENDING;
     }
     for (Conversation part : parts) {
-      if (parts.size() > 1 && !catchesUp(part)) {
-        throw new CommandFailure(noAnswer() + " Nothing more was ordered.");
-      }
       Expired expired = expiredIn(part, cutoffMillis);
       if (expired.before() > 0) {
-        any = true;
-        worst = Math.max(worst, order(part, expired.before()));
+        wanted.put(part.id(), expired.before());
       }
       if (expired.lacksKey()) {
         tell(
@@ -100,34 +114,105 @@ final class EraseCommand extends DeviceAction {
         worst = Math.max(worst, Exit.PENDING);
       }
     }
-    if (!any && worst == Exit.DONE) {
+    if (wanted.isEmpty() && worst == Exit.DONE) {
       tell("No message is that old.");
     }
-    return worst;
+    return wanted.isEmpty() ? worst : Math.max(worst, order(parts, wanted));
+  }
+
+  private static boolean lacksTheStartOf(List<Conversation> parts) throws Exception {
+    return parts.getFirst().summary().get().charter().restored().isPresent();
+  }
+
+  private static Condition together(Conversation part, Map<ConversationId, Long> cuts) {
+    return new Condition.SparesTheRest(
+        new Place(part.id(), cuts.getOrDefault(part.id(), 0L)),
+        cuts.entrySet().stream().map(it -> new Place(it.getKey(), it.getValue())).toList());
   }
 
   private static boolean isLocked(Message message) {
     return message.legibility() == Message.Legibility.AWAITING_KEY;
   }
 
-  private int order(Conversation part, long wanted) throws Exception {
-    OptionalLong limit = await(part.erasableBefore(wanted));
-    if (limit.isEmpty()) {
+  private List<Message> messagesIn(List<Conversation> parts, Predicate<Message> wanted)
+      throws Exception {
+    List<Message> found = new ArrayList<>();
+    for (Conversation part : parts) {
+      List<Item> page = await(part.from(0, PAGE));
+      for (; !page.isEmpty(); page = await(part.from(page.getLast().index() + 1, PAGE))) {
+        Item.messagesIn(page).stream().filter(wanted).forEach(found::add);
+      }
+    }
+    return found;
+  }
+
+  /** The oldest part first, since what may go from a later one depends on that. */
+  private int order(List<Conversation> parts, Map<ConversationId, Long> wanted) throws Exception {
+    List<Message> corrections =
+        messagesIn(parts, it -> ErasureCut.isCorrection(it) || isLocked(it));
+    Predicate<Message> goes = it -> it.index() < wanted.getOrDefault(it.conversation(), 0L);
+    boolean keepsAVersion = parts.size() > 1 || !corrections.stream().allMatch(goes);
+    if (keepsUnseen(parts, wanted)
+        || (keepsAVersion && corrections.stream().anyMatch(EraseCommand::isLocked))) {
       tell(
           "This device lacks a key, so it cannot tell what the later messages depend on, and ordered nothing. Try again when a member is online.");
       return Exit.PENDING;
     }
-    long before = limit.getAsLong();
-    if (before < wanted) {
+    if (lacksTheStartOf(parts) && corrections.stream().anyMatch(goes)) {
       tell(
-          "Everything from %d on is kept, since a later message would read differently without that version."
-              .formatted(before));
+          "This device lacks the part from before a restore, so it cannot tell what was corrected there, and ordered nothing.");
+      return Exit.PENDING;
     }
-    int status = settle(part.eraseBefore(before));
-    if (status == Exit.DONE) {
-      await(part.erasure());
+    Map<ConversationId, Long> cuts =
+        ErasureCut.atMost(
+            wanted,
+            Lists.transform(parts, Conversation::id),
+            withFirstVersions(parts, corrections));
+    for (Conversation part : parts) {
+      long before = cuts.getOrDefault(part.id(), 0L);
+      if (before < wanted.getOrDefault(part.id(), 0L)) {
+        tell(
+            "Everything from %d on is kept, since another message would read differently without that version."
+                .formatted(before));
+      }
+      int status =
+          before == 0
+              ? Exit.DONE
+              : settle(part.requiring(together(part, cuts)).eraseBefore(before));
+      if (status != Exit.DONE) {
+        return status;
+      }
+      if (before > 0) {
+        await(part.erasure());
+      }
     }
-    return status;
+    return Exit.DONE;
+  }
+
+  /** A device with no key at all shows nothing. */
+  private static boolean keepsUnseen(List<Conversation> parts, Map<ConversationId, Long> wanted)
+      throws Exception {
+    for (Conversation part : parts) {
+      Summary summary = part.summary().get();
+      if ((parts.size() > 1 || wanted.getOrDefault(part.id(), 0L) <= summary.head().index())
+          && summary.status().waitingFor().contains(Status.Wait.KEY)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Within one part, a first version never outlasts its corrections. */
+  private List<Message> withFirstVersions(List<Conversation> parts, List<Message> corrections)
+      throws Exception {
+    if (parts.size() == 1 || corrections.isEmpty()) {
+      return corrections.stream().filter(ErasureCut::isCorrection).toList();
+    }
+    Set<Hash> cited = corrections.stream().flatMap(ErasureCut::citedBy).collect(Collectors.toSet());
+    return messagesIn(
+        parts,
+        it ->
+            ErasureCut.isCorrection(it) || (it.content().isPresent() && cited.contains(it.hash())));
   }
 
   /**

@@ -54,8 +54,8 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
                   state.view().access().isMember(colleague)
                       && Partners.evenIfLocked(state).equals(Optional.of(colleague)));
       case Condition.NoRepeat _ -> isNoRepeat(send, state);
-      case Condition.SparesTheRest(Place cut) ->
-          parts.erasureLimits.get().isSafe(cut.part(), cut.index());
+      case Condition.SparesTheRest(Place cut, List<Place> along) ->
+          parts.erasureLimits.get().isSafe(cut.part(), cut.index(), along);
       case Condition.NotYetPosted _ ->
           state.view().shown() < state.view().head().index()
               ? Optional.empty()

@@ -371,7 +371,11 @@ public final class ConversationCore {
         part.isRestored()
             ? new Control.EraseEarlier(id, Math.min(before, part.view().head().index() + 1))
             : control;
-    requiring(new Condition.SparesTheRest(new Place(id, before)))
+    Place cut = new Place(id, before);
+    boolean isGiven =
+        required.stream()
+            .anyMatch(it -> it instanceof Condition.SparesTheRest given && given.cut().equals(cut));
+    (isGiven ? this : requiring(new Condition.SparesTheRest(cut, List.of())))
         .enqueue(new Outgoing.Change(meant), send, watcher);
   }
 

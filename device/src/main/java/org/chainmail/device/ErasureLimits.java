@@ -1,6 +1,7 @@
 package org.chainmail.device;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Version;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -43,8 +45,8 @@ final class ErasureLimits {
   }
 
   /** Empty while the device cannot yet tell. Without the keys to tell, no order is safe. */
-  Optional<Boolean> isSafe(ConversationId part, long before) {
-    return switch (look(part, before)) {
+  Optional<Boolean> isSafe(ConversationId part, long before, List<Place> along) {
+    return switch (look(part, before, along)) {
       case Limit limit -> Optional.of(limit.before == before);
       case LacksKey _ -> Optional.of(false);
       case Unread _ -> Optional.empty();
@@ -53,7 +55,7 @@ final class ErasureLimits {
 
   /** See {@link ConversationCore#erasableBefore}. */
   void find(ConversationId part, long wanted, Callback<OptionalLong> result) {
-    switch (look(part, wanted)) {
+    switch (look(part, wanted, List.of())) {
       case Limit limit -> result.accept(OptionalLong.of(limit.before));
       case LacksKey _ -> result.accept(OptionalLong.empty());
       case Unread next ->
@@ -65,7 +67,7 @@ final class ErasureLimits {
     }
   }
 
-  private Finding look(ConversationId part, long wanted) {
+  private Finding look(ConversationId part, long wanted, List<Place> along) {
     long now = parts.steps.nowMillis();
     scans.values().removeIf(it -> now - it.usedAtMillis > REMEMBERED_MILLIS);
     List<ConversationId> line = parts.wardParts.line(part);
@@ -91,7 +93,11 @@ final class ErasureLimits {
             .filter(it -> it.conversation().equals(part) && replacesWhatIsKept(it, earlier))
             .mapToLong(Message::index)
             .reduce(wanted, Math::min);
-    return new Limit(ErasureCut.atMost(cut, line, corrections));
+    Map<ConversationId, Long> cuts = new HashMap<>();
+    along.forEach(it -> cuts.put(it.part(), it.index()));
+    cuts.put(part, cut);
+    corrections.sort(Comparator.comparingInt(it -> line.indexOf(it.conversation())));
+    return new Limit(ErasureCut.atMost(cuts, line, corrections).getOrDefault(part, 0L));
   }
 
   /** Within a part a version goes before its correction. Across parts nothing else sees to that. */

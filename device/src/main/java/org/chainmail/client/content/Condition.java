@@ -42,8 +42,12 @@ public sealed interface Condition {
   /** For a notice: no other device of its author has posted it in this channel. */
   record NotYetPosted() implements Condition {}
 
-  /** To erase a part before this place changes how no later message reads. */
-  record SparesTheRest(Place cut) implements Condition {}
+  /**
+   * To erase a part before this place changes how no kept message reads.
+   *
+   * @param along where the caller is about to erase the ward's other parts
+   */
+  record SparesTheRest(Place cut, List<Place> along) implements Condition {}
 
   /** Whether it depends on versions of a message, so that earlier sends must land first. */
   default boolean isOfVersions() {
@@ -80,9 +84,9 @@ public sealed interface Condition {
       case OnCall(UserId role) -> out.u8(3).name(role.name());
       case NoRepeat _ -> out.u8(6);
       case NotYetPosted _ -> out.u8(8);
-      case SparesTheRest(Place cut) -> {
+      case SparesTheRest(Place cut, List<Place> along) -> {
         cut.write(out.u8(7));
-        yield out;
+        yield out.list(along, Place::write);
       }
       case Stands(Place place, Hash version, List<SendId> alsoSeen) -> {
         place.write(out.u8(4));
@@ -106,7 +110,7 @@ public sealed interface Condition {
               Place.read(in), in.hash(), in.list(id -> SendId.startOf(id.raw(SendId.BYTES))));
       case 5 -> new StillAbout(Place.read(in), in.hash(), in.optional(Patient::read));
       case 6 -> new NoRepeat();
-      case 7 -> new SparesTheRest(Place.read(in));
+      case 7 -> new SparesTheRest(Place.read(in), in.list(Place::read));
       case 8 -> new NotYetPosted();
       default -> throw in.malformed("has an unknown condition");
     };

@@ -4,8 +4,10 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.lang.annotation.Target;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.chainmail.consensus.admin.ClusterCommand;
@@ -38,11 +40,10 @@ final class ResumeCommand extends ClusterCommands.Change {
 
   @Override
   int run(Session session) throws IOException, InterruptedException {
-    ClusterStatus status = statusWhen(session, limit, ClusterStatus::getReady);
+    ClusterStatus status = awaitLeaders(session);
     if (!status.getReady()) {
       throw new CommandFailure(
-          "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'."
-              + new ClusterReport(status, List.of()).remedy());
+          "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");
     }
     try (AuthorityClient authority = connect(session.target())) {
       if (waiting(status, authority).isEmpty()) {
@@ -72,6 +73,21 @@ final class ResumeCommand extends ClusterCommands.Change {
           limit,
           now -> now.getShardsList().stream().noneMatch(ShardStatus::getAwaitsResumption));
     }
+  }
+
+  /** Says meanwhile whose word the shards wait for, since only the operator can bring that. */
+  private ClusterStatus awaitLeaders(Session session) throws InterruptedException {
+    Set<String> told = new HashSet<>(Set.of(""));
+    return statusWhen(
+        session,
+        limit,
+        now -> {
+          String remedy = now.getReady() ? "" : new ClusterReport(now, List.of()).remedy().strip();
+          if (told.add(remedy)) {
+            tell(remedy);
+          }
+          return now.getReady();
+        });
   }
 
   /**

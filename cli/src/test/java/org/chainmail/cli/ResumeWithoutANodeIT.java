@@ -29,6 +29,18 @@ class ResumeWithoutANodeIT {
       }
       ward.up();
 
+      ward.awaitSettled();
+      ward.kill("n1", "n2", "n3");
+      ward.onCluster("cluster", "start", "n1").succeeds();
+      ward.onCluster("cluster", "start", "n2").succeeds();
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(() -> ward.status().path("awaited").toString().contains("n3"));
+      assertThat(ward.onCluster("cluster", "resume", "--wait=3").exitsWith(Exit.ERROR).err())
+          .contains("Replicas wait for n3");
+      ward.onCluster("cluster", "start", "n3").succeeds();
+      ward.awaitSettled();
+
       ward.kill("n3");
       ward.onCluster("cluster", "resume").succeeds();
       ward.as("alice", "send", chat, "we go on", "--wait=60").succeeds();

@@ -11,9 +11,8 @@ Models that had not written them tried to refute the arguments that a known issu
 | [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late |
 | An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold |
 | [A founder leaves out the order of service](bug-new-restore-forgets-seniority.md) | The new shard knows the level and reads each founding (`SuccessorClaims`). At level 3, devices can always state the order, and the leader turn away a new founding under a notice that does not. Members already reject a false order. It would then take a lying relay too |
-| [A revocation that is repeated without `--repeated`](bug-new-thief-stands-after-restore.md) | The default is the unsafe reading. For some days after a restore notice, `revoke` can refuse an older certificate until the operator says whether it is a repeat. A false answer, or a repeat before the notice, remains |
-| [A fast clock, and no authority](dates-in-doubt.md#a-fast-clock-and-no-authority) | `AuthorityClock` takes any jump for a possible sleep. Linux has a clock that counts sleep, so a device whose time was borne out since the boot can tell them apart. The argument holds for browsers, and for a clock that was fast from the start |
-| [Unsent text under a replaced spare key](bug-076-unsent-text-not-found.md) | Seal it to the user's own devices too, or under the key of a conversation of one. The reply, that every member has a conversation's key, does not meet that. It holds for a user with no device |
+| [A revocation that is repeated without `--repeated`](bug-new-restored-authority-repeats-and-returns.md) | The authority cannot know that its disk went back, but it does sign the restore's notice. For some days after one, `revoke` can refuse an older certificate until the operator says whether it is a repeat. That disowns nothing honest. A false answer, or a repeat before the notice, remains |
+| [A resumed node whose links outlived the rollback](bug-link-outlived-a-resumed-node.md) | Witnesses need not pass on each word. Such a link was silent throughout, and nodes ping ten times a second. So a witness can tell every word to any link that has been silent, before its next answer, in the frame that exists |
 
 ## Declined for its cost
 
@@ -26,8 +25,8 @@ Models that had not written them tried to refute the arguments that a known issu
 | [A resumed tail, after a crash in the first 2 s](bug-resumed-tail-outlived-a-restart.md) | Sound for the disks as they are written today. A sync before each receipt mends it unless the leader's disk is lost |
 | [A silent witness's crowd](bug-silent-witness-hid-a-fork.md) | A spare connection. The present fix missed the 15 s with 8,700 devices on a starved machine |
 | [A liar in a comparison](bug-056-member-causes-broken-link.md) | A joiner could read the chain from its start. Sound for a reader who is offline |
-| [A suspended tab](bug-013-suspended-tab.md) | Sound only for this store. Use one with a fencing number, or have a hidden tab close its handle while idle |
-| [A wait beside a dead witness](bug-resumed-memory-heard-one-of-two.md) | Sound once every link is gone. Keeping a silent link open would spare a short break |
+| [A crossed acknowledgement that was erased](bug-new-erased-remark-is-crossed.md) | An order could stop short of it, which would hold up retention. A whole fix needs a new field |
+| [An ordinary push that every replica forgot](bug-ordinary-push-dies-with-a-server.md), and [a new key beside a dead witness](bug-silence-made-nodes-wait-for-a-dead-witness.md) | Each page has a fix that needs no new message, and was not attempted |
 
 ## Declined for a format
 
@@ -46,10 +45,12 @@ Models that had not written them tried to refute the arguments that a known issu
 | [A modified member's heir or false hold](bug-055-modified-member.md), or her warning of a split | The designs narrow each. She could still repeat a hold that was lifted, or found a real rival |
 | [An audit proves an unreadable text](bug-057-audit-proves-the-unreadable.md) | It needs a verifiable random function |
 | [Two creations draw one term](bug-new-init-reopens-a-shard.md) | Terms have no room left, as `Lineage` shows. An id for each creation, in the log and in probes, would end it |
-| [A crossed acknowledgement that was erased](bug-new-erased-remark-is-crossed.md), and [a late receipt](dates-in-doubt.md) | A later reader holds nothing that tells. The order to erase could list the remarks, sealed, and a receipt could bear a time |
+| [A fast clock with no authority, and a late receipt](dates-in-doubt.md#what-needs-a-change-of-format) | No answer of a node or a witness bears a time. Linux's clock that counts sleep would expose a jump on a real machine, but not on a virtual one that was paused |
+| [Unsent text under a replaced spare key](bug-076-unsent-text-not-found.md) | An earlier check proposed sealing it to the user's devices, or under a conversation of one. The replies hold: the first is a new message, and the records keeper can be seated in the second |
 | [A new device, one writer and no witness](bug-045-restored-ward-needs-the-witness.md) | Sound while she alone is online. Asking others is a new request |
 | [A call with no member online](bug-only-the-sender-could-state-a-call.md), [mutes](bug-old-mute-silences-an-unmuted-phone.md), [a copy of the share](bug-older-copy-takes-files-at-other-nodes.md), and [a full ward's keeper](bug-full-ward-has-no-keeper.md) | Each needs the message, object or rule that its page names |
 | [A dead third](dead-third.md) | Sound for whole sites. For two nodes, the panel could hold the pledges |
+| [A wait beside a dead witness](bug-silence-made-nodes-wait-for-a-dead-witness.md) | Sound if one of the other two restarts. After a long cut, a witness could name its process |
 
 ## Sound
 
@@ -63,7 +64,8 @@ Models that had not written them tried to refute the arguments that a known issu
 | [A lifted hold that the witnesses lost too](bug-lifted-hold-returned.md) | Nothing online differs from a hold that stands. Not lifting it again later is a choice |
 | [One node closes a shard](bug-059-one-node-closes-a-shard.md) | Three replicas cannot outvote a liar |
 | [A lone doubter waits](bug-039-devices-differ-on-an-old-part.md) | Either other course lets one member oust or leak |
-| [A clock that is set back across a reboot](bug-clock-set-back-keeps-an-order-alive.md) | No send may expire early, and none may wait for the authority |
+| [A clock that is set back across a reboot](dates-in-doubt.md#the-clock-was-set-back-while-the-machine-was-off) | Once it has passed the time of writing, nothing shows it. To expire every send at a restart would lose them at each reload |
+| [Two of a panel down, a disk of another `init`, a change of key with no majority, and a partition that moves](waits-and-losses-that-stay.md) | Each waits where going on could give a wrong answer. Only the arguments were read |
 | [A keeper with no device](bug-new-corrected-keeper-loses-wards.md), and [a thief's root](root-key.md) | No device holds the keys, and the thief gave the device all that it knows |
 
 ## Fixed after a check
@@ -71,3 +73,4 @@ Models that had not written them tried to refute the arguments that a known issu
 | Issue | The fix that had been overlooked |
 |---|---|
 | [A namesake who is invited by login](bug-new-staff-numbers-half-used.md) | `invite` refuses a known login without its staff number or the operator's word |
+| [A suspended tab](bug-013-suspended-tab.md) | A hidden tab closes its store while idle. What is left, a tab that is stopped in mid-step, needs another store |

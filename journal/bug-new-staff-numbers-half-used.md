@@ -20,6 +20,9 @@
 `invite` now refuses a known login unless its own staff number comes with it, or `--same-person`. That covers a login with no device, which may have been written to, and a first number for a login that had none. A list skips such rows.
 The command checks this, from the directory, so it holds against an authority of 0.5.0 too. The tests are `NamesakeTest` and `ListSlipsTest.aKnownLogin…` and `aListInvitesNobody…`.
 
-**Cost.** A second device takes one more option, and so does an invitation that has expired, where there are no numbers.
+At first it refused the login by itself too. That broke the manual's own `invite alice --qr`, and every script that enrols a second device. A help desk would also have learned to add `--same-person` each time, which defeats it.
+So a login with no name or number still asks for its owner's further device, and the command says whose that is. A newcomer who is invited with no name is thus not caught, which `NamesakeTest` shows.
+
+**Cost.** Where there are no numbers, repeating a named invitation or a list takes one more option.
 
 **Left.** `sync` believes the first number that a list gives a login, and shows that in its plan. The provider's word is taken for a login that has never signed in. `enroll USER`, for a cluster on the same computer, enrols as whoever it names.

@@ -142,10 +142,16 @@ final class InviteCommand extends AuthorityAction {
 
   private void requireNoNamesake(AuthorityClient authority, UserId login) throws IOException {
     PersonRecord known = authority.person(login).orElse(null);
-    if (known != null
-        && Namesakes.couldTake(known, number != null && !StaffNumbers.isPlaceholder(number))) {
+    if (known == null
+        || !Namesakes.couldTake(known, number != null && !StaffNumbers.isPlaceholder(number))) {
+      return;
+    }
+    if (!name.isBlank() || number != null || service) {
       throw Namesakes.refusal(known);
     }
+    tell(
+        "This is for a further device of \"%s\", who has the login %s, and reads their conversations. Give it to nobody else."
+            .formatted(known.getName(), login));
   }
 
   private Order inviting(Order.Builder order) {

@@ -117,11 +117,10 @@ class ListSlipsTest extends OperatorTest {
 
     for (String doubtful :
         new String[] {
-          "jsmith",
           "JSmith,--name,John Smith",
           "jsmith,--staff-number,2",
           "jsmith,--service",
-          "ada",
+          "ada,--name,ada",
           "locum,--staff-number,N/A,--without-numbers"
         }) {
       assertThat(operate(Exit.ERROR, ("invite," + doubtful).split(","))).contains("--same-person");
@@ -129,11 +128,20 @@ class ListSlipsTest extends OperatorTest {
     assertThat(operate(Exit.DONE, "list", "--invitations")).containsOnlyOnce("jsmith");
 
     operate(Exit.DONE, "invite", "ada", "--staff-number", "01");
-    operate(Exit.DONE, "invite", "jsmith", "--same-person");
+    operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith", "--same-person");
     assertThat(operate(Exit.ERROR, "invite", "jsmith", "--name", "Jo Stone", "--same-person"))
         .contains("--renamed");
     assertThat(operate(Exit.ERROR, "invite", "ada", "--staff-number", "2", "--same-person"))
         .contains("--renumbered");
+  }
+
+  @Test
+  void aLoginAloneAsksForItsOwnersFurtherDeviceAndSaysWhose() throws IOException {
+    operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");
+
+    operate(Exit.DONE, "invite", "jsmith");
+
+    assertThat(told).contains("further device of \"John Smith\"");
   }
 
   /** Nor can an authority of 0.5.0 say whether a login has had a device. */

@@ -55,7 +55,7 @@ class StaffTourIT {
         "cleo,Cleo Day,3");
     tour.run("authority invite --csv staff.csv --out invitations.csv --days 2");
     assertThat(folder.resolve("invitations.csv")).content().contains("Cleo Day");
-    tour.exits(Exit.ERROR, "authority invite ada", "--same-person");
+    tour.exits(Exit.ERROR, "authority invite ada --service", "--same-person");
     tour.run("enroll --home ada --invitation " + tour.run("authority invite ada --same-person"));
     tour.run(
         "authority invite ben --staff-number 2 --name \"Ben Ray\" --qr --png ben.png", "#join=");

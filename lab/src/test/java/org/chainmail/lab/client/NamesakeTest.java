@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,18 @@ class NamesakeTest {
     try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
       String name = authority.person(colleague).orElseThrow().getName();
       assertThat(catchThrowable(() -> authority.invite(colleague, name, Duration.ofDays(1))))
+          .as("the newcomer's invitation")
+          .isNotNull();
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the newcomer's invitation")
+  void norIfTheOperatorGivesNoName() throws IOException {
+    UserId colleague = hospital.enrol("asmith").signer().certificate().subject();
+
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      assertThat(catchThrowable(() -> authority.invite(colleague, "", Duration.ofDays(1))))
           .as("the newcomer's invitation")
           .isNotNull();
     }

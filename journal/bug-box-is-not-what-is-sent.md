@@ -24,6 +24,10 @@ Saying "no patient" looked like a change of format. It is not: 0.5.0 reads an em
 It now carries that file itself, and takes over the finished upload, so it follows the other at once (`VersionsTest`, which had been expected to fail).
 So it waits for the upload, as the other does, and the older dose stands meanwhile. Its author sees that, and one who removes the file from the box is not held up.
 
+A review of that by a model found three gaps. With another file queued between the two, the superseded dose landed and the last one waited for that file: it now goes first.
+Behind a slow upload it waited without a limit: it is now refused at its expiry, and can be sent without the file. Its bubble said only "Uploading…": it now says that readers still see the earlier version.
+An upload that hangs already ended in a refusal of both (`UploadsTest`).
+
 **Tests.** `AsWrittenTest` has two devices correct, retag, withdraw and resend at random. `AsShownTest` has the page, and `ImpliedPatientTest` programs.
 
 **Not a bug.** A caption once went missing in a script that pressed *Tag a patient* without moving the focus. Chromium then gives the box the focus but no caret, so the keys did nothing.

@@ -95,7 +95,9 @@ function pending(open, send) {
   return unsaved(
     "pending",
     send,
-    html`${icon("clock")} ${progress(send, open.detail?.waitingFor ?? [])}
+    html`${icon("clock")}
+    ${send.state === "uploading" && send.cites === "correction" ? html`<b>Not sent yet: readers still see the earlier version.</b>` : nothing}
+    ${progress(send, open.detail?.waitingFor ?? [])}
     ${choice("Cancel", () => open.api.cancel(send.id))}`,
   );
 }

@@ -68,7 +68,8 @@ record Composition(
       Device device,
       List<Conversation> parts,
       Conversation conversation,
-      SendOptions options)
+      SendOptions options,
+      RequestTime came)
       throws IOException, InterruptedException, ExecutionException {
     Optional<Outcome> known =
         options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
@@ -111,7 +112,7 @@ record Composition(
     if (attached.isPresent()) {
       content = content.with(upload(conversation, attached.get().withUrgency(urgent)));
     }
-    return content.sendTo(conversation, options);
+    return content.sendTo(conversation, options.withAge(came.age()));
   }
 
   /** A rebuilt store knows where its sends are, but not what they said. */

@@ -110,11 +110,11 @@ final class PipeCommand extends DeviceAction {
   /** The result is whether all that was asked for has ended in time. */
   private void serve(Device device, CompletableFuture<Boolean> result) {
     try {
-      Lines lines = new Lines(System.in, LINE_BYTES);
+      PipeInput input = PipeInput.reading(new Lines(System.in, LINE_BYTES));
       PipeAddresses addresses = new PipeAddresses(this, device);
       boolean open = true;
       while (open && canGoOn()) {
-        open = serveNext(device, addresses, lines);
+        open = serveNext(device, addresses, input);
       }
       result.complete(
           output.awaitOutcomes(patience)
@@ -125,18 +125,19 @@ final class PipeCommand extends DeviceAction {
   }
 
   /** False at the end of the input. */
-  private boolean serveNext(Device device, PipeAddresses addresses, Lines lines)
+  private boolean serveNext(Device device, PipeAddresses addresses, PipeInput input)
       throws IOException, InterruptedException {
-    String line;
+    PipeInput.Line next;
     try {
-      line = lines.next();
+      next = input.next();
     } catch (Lines.BadLine bad) {
       output.error(PipeRequest.refIn(bad.start()), bad.getMessage());
       return true;
     }
+    String line = next.text();
     try {
       if (line != null && !line.isBlank()) {
-        handle(device, addresses, PipeRequest.parse(line));
+        handle(device, addresses, PipeRequest.parse(line), next.came());
       }
     } catch (IOException | ExecutionException | RuntimeException e) {
       output.error(PipeRequest.refIn(Strings.nullToEmpty(line)), FailureReporter.explain(e));
@@ -153,7 +154,7 @@ final class PipeCommand extends DeviceAction {
             .put("text", notice.text()));
   }
 
-  private void handle(Device device, PipeAddresses addresses, PipeRequest request)
+  private void handle(Device device, PipeAddresses addresses, PipeRequest request, RequestTime came)
       throws IOException, InterruptedException, ExecutionException {
     PagerRequests pager = new PagerRequests(this, device, addresses, output);
     if (!Objects.equals(request.op(), "count_notice")) {
@@ -161,7 +162,8 @@ final class PipeCommand extends DeviceAction {
     }
     switch (required(request.op(), "op")) {
       case "send" ->
-          answerOnceSettled(device, request, send(device, addresses.toSend(request), request));
+          answerOnceSettled(
+              device, request, send(device, addresses.toSend(request), request, came));
       case "acknowledge" -> {
         Message message = messageIn(addresses.existing(request), request);
         Conversation part = device.conversation(message.conversation());
@@ -316,7 +318,7 @@ final class PipeCommand extends DeviceAction {
         : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
   }
 
-  private Send send(Device device, List<Conversation> parts, PipeRequest request)
+  private Send send(Device device, List<Conversation> parts, PipeRequest request, RequestTime came)
       throws IOException, InterruptedException, ExecutionException {
     SendOptions options = SendOptions.DEFAULT.withStrict(request.strict());
     if (request.id() != null) {
@@ -354,7 +356,7 @@ final class PipeCommand extends DeviceAction {
             file,
             users(request.mention()),
             request.about())
-        .send(this, device, parts, newest, options);
+        .send(this, device, parts, newest, options, came);
   }
 
   /**

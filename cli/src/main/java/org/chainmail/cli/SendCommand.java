@@ -116,6 +116,7 @@ final class SendCommand extends DeviceAction {
         && !spec.commandLine().getParseResult().originalArgs().contains("--")) {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
+    RequestTime came = RequestTime.now();
     SendOptions chosen = options();
     // It may catch up before it is queued, and must not go by a title that the user has not seen.
     boolean goesByTitle =
@@ -139,7 +140,8 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
-      status = reportWithin(patience, message.send(this, device, parts, conversation, options));
+      status =
+          reportWithin(patience, message.send(this, device, parts, conversation, options, came));
     } else {
       // The input may go on for hours, and nobody should write into the void for that long.
       tellCautionsEarly(conversation);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What is sent in a program's name is what it meant, and it is told truly how that ended. */
 @Tag("release")
@@ -65,6 +66,32 @@ class PipeIT extends SharedWard {
     }
 
     await().atMost(Typed.PATIENCE).until(isCaughtUp);
+  }
+
+  @Test
+  void anExpiryRunsWhileAFileIsSavedAndWhileARequestWaitsItsTurn(@TempDir Path folder)
+      throws Exception {
+    chat = ward.create("lab", "Stale", "alice");
+    Path trace = Files.writeString(folder.resolve("ecg.txt"), "a trace");
+    Typed pipe = ward.as("lab", "pipe");
+    ask(pipe, "'text':'ready'");
+    List<Server> nodes = LocalCluster.open(ward.dir()).nodes();
+
+    nodes.forEach(Server::pause);
+    try {
+      pipe.input(
+          List.of(
+              request("send", "file", "'text':'ECG','expiry':1,'file':'%s'".formatted(trace)),
+              request("send", "text", "'text':'give','expiry':1")));
+      Thread.sleep(4000);
+    } finally {
+      nodes.forEach(Server::resume);
+    }
+
+    assertThat(answerTo(pipe, "text").path("reason").asText()).isEqualTo("expired");
+    // An upload that loses its connection is an error instead.
+    assertThat(answerTo(pipe, "file").path("outcome").asText()).isNotEqualTo("saved");
+    assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("ready");
   }
 
   @Test

@@ -235,7 +235,10 @@ class RestoreIT {
       SendOptions options = SendOptions.DEFAULT.withStrict(true).withSeen(3000);
       Composition order = new Composition("give heparin", false, null, null, null);
 
-      assertThat(order.send(null, dan, List.of(part), part, options).await(Typed.PATIENCE))
+      assertThat(
+              order
+                  .send(null, dan, List.of(part), part, options, RequestTime.now())
+                  .await(Typed.PATIENCE))
           .as("a strict send that has seen nothing of the successor")
           .isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));
     }

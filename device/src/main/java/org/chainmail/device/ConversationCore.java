@@ -225,7 +225,12 @@ public final class ConversationCore {
       repeat(send, post, options, watcher);
     } else {
       Boards.requireFit(post, conversation.state);
-      conversation.outbox().enqueue(send, post, required, options.expiry(), watcher);
+      conversation
+          .outbox()
+          .enqueue(send, post, required, options.expiry().minus(options.age()), watcher);
+      if (options.age().isPositive()) {
+        backdate(send, options.age());
+      }
     }
     return send;
   }
@@ -291,7 +296,7 @@ public final class ConversationCore {
   }
 
   /** For a send that has just been queued, though its author wrote it some time ago. */
-  public void backdate(SendId id, Duration age) {
+  private void backdate(SendId id, Duration age) {
     Outgoing send = parts.store.outgoing(id);
     if (send != null && send.isPending() && !send.exposed()) {
       parts.store.put(send.writtenEarlierBy(age));

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -134,8 +135,11 @@ public final class WaitingCalls {
           device.conversation(thread).requiring(new Condition.OnCall(call.role));
       try {
         conversation.send(
-            call.words, SendOptions.DEFAULT.withId(call.send).withExpiry(left), SendWatcher.NONE);
-        conversation.backdate(call.send, LIFE.minus(left));
+            call.words,
+            SendOptions.DEFAULT
+                .withId(call.send)
+                .withAge(Comparators.max(Duration.ZERO, LIFE.minus(left))),
+            SendWatcher.NONE);
         remove(call);
       } catch (MalformedException e) {
         fail(call, String.valueOf(e.getMessage()));

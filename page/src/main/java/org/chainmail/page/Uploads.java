@@ -94,11 +94,23 @@ final class Uploads implements DeviceListener {
       if (!message.equals(first) && !first.content().text().isEmpty()) {
         awaitedWords.put(message.id(), first.id());
       }
-      waits.put(message.id(), new Wait(nowMillis, new HashSet<>()));
+      Wait wait = new Wait(nowMillis, new HashSet<>());
+      waits.put(message.id(), wait);
+      if (message.content().corrects().isPresent()) {
+        session.after(message.options().expiry(), () -> expireInLine(message.id(), wait));
+      }
       versionsSeen.put(message.id(), seenVersions);
       unfinished.put(message.in(new WaitingMessage.Moving()));
     }
     messages.forEach(message -> startNext(Lane.of(message)));
+  }
+
+  /** What it corrects stands meanwhile, so its author is told without waiting for others' files. */
+  private void expireInLine(SendId correction, Wait wait) {
+    moving(correction)
+        .filter(_ -> wait.equals(waits.get(correction)))
+        .filter(it -> running.values().stream().noneMatch(upload -> upload.message.equals(it)))
+        .ifPresent(it -> giveUp(it, Outboxes.inPlainWords(Refusal.EXPIRED)));
   }
 
   /** Those on their way when it was written, each of which may also have been sent again. */
@@ -187,9 +199,7 @@ final class Uploads implements DeviceListener {
       return;
     }
     running.remove(lane);
-    unfinished.messages().stream()
-        .filter(message -> Lane.of(message).equals(lane))
-        .filter(message -> message.state() instanceof WaitingMessage.Moving)
+    movingIn(lane)
         .findFirst()
         .ifPresent(
             message -> {
@@ -198,6 +208,12 @@ final class Uploads implements DeviceListener {
               next.watchPieces();
               next.later(next::advance);
             });
+  }
+
+  private Stream<WaitingMessage> movingIn(Lane lane) {
+    return unfinished.messages().stream()
+        .filter(message -> Lane.of(message).equals(lane))
+        .filter(message -> message.state() instanceof WaitingMessage.Moving);
   }
 
   /** One try at a message. A later try, or a cancel, replaces it. */
@@ -320,17 +336,24 @@ final class Uploads implements DeviceListener {
       // A later version was refused unless it was written from this one.
       List<SendId> alsoSeen =
           Stream.concat(versionsSeenBy(message.id()).stream(), wait.laterWords.stream()).toList();
-      AsWritten.send(session, conversation, content, options, alsoSeen);
       long ageMillis = session.device().time().hospitalMillis() - wait.sinceMillis;
-      conversation.backdate(message.id(), Duration.ofMillis(Math.max(0, ageMillis)));
+      options = options.withAge(Duration.ofMillis(Math.max(0, ageMillis)));
+      AsWritten.send(session, conversation, content, options, alsoSeen);
       waits.remove(message.id());
       unfinished.remove(message);
-      startNext(Lane.of(message));
-      Upload next = running.get(Lane.of(message));
-      if (next != null && next.file.equals(file)) {
-        next.saved = saved; // A correction of this one, which must follow it at once.
-        next.begun = true;
-      }
+      movingIn(Lane.of(message))
+          .filter(it -> it.file().equals(message.file()))
+          .findFirst()
+          .ifPresentOrElse(this::handFileTo, () -> startNext(Lane.of(message)));
+    }
+
+    /** A correction of this one must follow it at once, whatever other files wait. */
+    private void handFileTo(WaitingMessage correction) {
+      Upload next = new Upload(correction);
+      next.saved = saved;
+      next.begun = true;
+      running.put(Lane.of(correction), next);
+      next.later(next::advance);
     }
 
     /** The index of the last message that the user wrote after this one, on any device, or -1. */

@@ -9,6 +9,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class UploadsTest extends WritingTest {
+  private static final String TOO_LATE = "It could not go in time. Check that it still applies.";
+
   private final Map<String, Object> scan = file("scan", 10);
   private final Map<String, Object> chart = file("chart", 3);
 
@@ -80,6 +82,80 @@ class UploadsTest extends WritingTest {
     givePiece(scan, 0, 10);
     assertThat(doctor.texts()).hasSize(3);
     assertThat(standing()).containsExactly("2 mg scan");
+  }
+
+  @Test
+  void aCorrectionFollowsTheOneThatItCorrectsAheadOfOtherFiles() {
+    correctWithFile(scan);
+    send(3, "unrelated", Map.of("files", List.of(chart)));
+    correctAgain(4);
+
+    givePiece(scan, 0, 10);
+    assertThat(standing()).containsExactly("2 mg scan");
+
+    givePiece(chart, 0, 3);
+    assertThat(standing()).containsExactly("2 mg scan", "unrelated chart");
+  }
+
+  @Test
+  void correctionsBehindAnUploadThatHangsAreRefused() {
+    correctWithFile(scan);
+    correctAgain(3);
+    nurse.hearNothing();
+    givePiece(scan, 0, 10);
+
+    hospital.pass(Duration.ofMinutes(2));
+
+    assertThat(outbox()).hasSize(2).allMatch(send -> send.startsWith("refused"));
+  }
+
+  @Test
+  void aCorrectionBehindASlowFileExpiresAndCanGoWithoutIt() {
+    Map<String, Object> film = file("film", 20);
+    correctWithFile(film);
+    correctAgain(3);
+
+    trickle(film, 13);
+    assertThat(outbox()).containsExactly("uploading: 5 mg.", "refused: 2 mg. " + TOO_LATE);
+
+    sendAgain(id(3), Map.of("dropsFile", true));
+    assertThat(standing()).containsExactly("2 mg");
+  }
+
+  @Test
+  void aMessageExpiresWhileItsFileIsSavedAndThenGoesAgainAtOnce() {
+    Map<String, Object> film = file("film", 14);
+    send(1, "give X", Map.of("files", List.of(film)));
+
+    trickle(film, 14);
+    assertThat(outbox()).containsExactly("refused: give X. " + TOO_LATE);
+    assertThat(doctor.texts()).isEmpty();
+
+    sendAgain(id(1), Map.of());
+    assertThat(doctor.texts()).containsExactly("[file film, 14 bytes] give X");
+  }
+
+  private void correctWithFile(Map<String, Object> file) {
+    send(1, "10 mg", Map.of());
+    send(
+        2,
+        "5 mg",
+        Map.of("cites", Map.of("kind", "correction", "index", 1), "files", List.of(file)));
+  }
+
+  private void correctAgain(int number) {
+    send(
+        number,
+        "2 mg",
+        Map.of("cites", Map.of("kind", "correction", "index", 1, "after", List.of(id(2)))));
+  }
+
+  /** A byte every ten seconds. */
+  private void trickle(Map<String, Object> file, int bytes) {
+    for (int offset = 0; offset < bytes; offset++) {
+      givePiece(file, offset, 1);
+      hospital.pass(Duration.ofSeconds(10));
+    }
   }
 
   @Test

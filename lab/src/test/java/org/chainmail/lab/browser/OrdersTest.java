@@ -103,6 +103,7 @@ class OrdersTest extends WardTest {
     assertThat(tab.composer()).hasValue("Morphine 5 mg");
     tab.send("Morphine 2 mg");
     assertThat(tab.find(".outbox")).containsText("Morphine 2 mg");
+    assertThat(tab.find(".outbox")).containsText("readers still see the earlier version");
     pieces.release();
 
     assertThat(tab.saved("Morphine 5 mg").first()).isVisible();

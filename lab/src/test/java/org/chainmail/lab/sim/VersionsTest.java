@@ -27,6 +27,7 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -381,6 +382,22 @@ class VersionsTest extends RestorableWard {
     assertThat(titleKnownFrom(given)).contains("Ada Osei");
     post(nurse, next, Content.of("fluids?").about(new Patient("Bo Lind", "456")), PATIENT);
     assertThat(titleKnownFrom(given)).contains("Bo Lind");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the order of a program that was given only messages")
+  void aProgramThatDeclaresWhatItSawIsNotGivenAPatientWhomNoMessageNamed() {
+    tag(ADA);
+    post(nurse, Content.of("insulin?"));
+    tag(new Patient("Bo Lind", "456"));
+    post(nurse, ward, Content.of("the lifts are out"), PATIENT.asFeed());
+    long last = held(doctor, "the lifts are out").index();
+
+    post(doctor, ward, Content.of("10 units"), PATIENT.withSeen(last));
+
+    assertThat(outcomes.getLast())
+        .as("the order of a program that was given only messages")
+        .isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
   }
 
   private void tag(Patient patient) {

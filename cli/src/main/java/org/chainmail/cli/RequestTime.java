@@ -1,0 +1,15 @@
+package org.chainmail.cli;
+
+import java.time.Duration;
+
+/** When a request came. One clock can be set back and the other stops in sleep, so both count. */
+record RequestTime(long wallMillis, long nanos) {
+  static RequestTime now() {
+    return new RequestTime(System.currentTimeMillis(), System.nanoTime());
+  }
+
+  Duration age() {
+    long elapsedMillis = Duration.ofNanos(System.nanoTime() - nanos).toMillis();
+    return Duration.ofMillis(Math.max(elapsedMillis, System.currentTimeMillis() - wallMillis));
+  }
+}

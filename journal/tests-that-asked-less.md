@@ -46,3 +46,22 @@ We tried to show a change of members that waits for a lost site. In `WitnessesOf
 So that issue, the browsers, the roll from 0.4.0 and the starved witness stay listed, each with its command. They need real handshakes or many machines, and none was run again. The starved witness's own command was not recorded, so the listed one is worked out from its size.
 
 The silent bot of 0.4.0 breaks a promise, and a script could show it on the real release. None was written, for lack of time.
+
+## A second review
+
+**Checked by** another model, which had written none of these either.
+
+| Test | Verdict |
+|---|---|
+| `PlannerTest`, adding shards | The old refusal with two nodes of three was the [bug](bug-resume-needed-every-node.md). A new case pins what replaced it: no voter that is down, and at most one replica short, of five too |
+| `GoneAuthorTest`, a dismissal | As strict. It passes only with aged witnesses, and its old steps stay, word for word, as a known issue |
+| `WitnessedChangesTest`, an erasure | As strict. The old head of 1 described an order that was never handed back. Both heads are now exact |
+| `TurnstileTest`, 110 ms | The old bound was wrong: `Window` itself aims at a queue of 80 ms. The test also asks more now, that nothing waits at a gateway |
+| `KeysUnderChurnTest` | The old test held by its seed. One run may now make 12 lookups, but the mean of eight has the old bound, and one root is still asked for, an epoch later |
+| `DoubtfulTailTest`, `ResumedMemoryTest` | Wrong before: they asked for a saved order to be lost. Each now also asks that the order before is served |
+| `RestoreIT` | It only gained a case |
+| `UnwitnessedLeaderTest.theyCloseThoughOneHasRestarted…` | It had lost the case in which all three restart, with no reason given. That is back, as a test of its own |
+| The replacements of `hl7-forgets-what-it-posted` | They ask less, for doubt and not a strike-out. That is the rule for what a report does not certainly name. But they had stopped asking that the right value stands at all, and ask that again |
+| `ContinuousBackupTest`, the seeded test | Weaker: it took `branched` at any step, so a false one passed. It now takes that only after the rehearsal |
+| The checker's rule for `CORRECTED_SINCE` | No excuse. It works out from the record whether the refusal was due, and `PromiseTest` has refusals that it rejects. No rule says that one must be refused: `AsWrittenTest` does |
+| `BrowserDeviceTest`, a suspended tab | The 20 s only ended an expected failure, and as a bound would assert a speed. The takeover must come within the usual 60 s, so no test holds the manual's "about 15 s" |

@@ -173,7 +173,8 @@ class Hl7IT extends SharedWard {
         .filteredOn(it -> it.get("corrected_by").isNull())
         .map(it -> it.get("body").asText())
         .hasSize(2)
-        .allMatch(it -> it.contains("may have been replaced"));
+        .allMatch(it -> it.contains("may have been replaced"))
+        .anyMatch(it -> it.contains("Potassium: 4.1"));
   }
 
   @Test

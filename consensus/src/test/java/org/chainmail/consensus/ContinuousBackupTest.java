@@ -232,6 +232,7 @@ class ContinuousBackupTest {
     Random random = new Random(seed);
     start(WEEK);
     commit(2);
+    Executable rehearsal = () -> rehearseWhileStopped(random);
     awaitBackup();
     List<Executable> mishaps =
         new ArrayList<>(
@@ -240,15 +241,21 @@ class ContinuousBackupTest {
                 () -> mountForAWhile(Files.createDirectory(folder.resolve("empty")), random),
                 () -> mountForAWhile(copyOfTheBucket(), random),
                 () -> losePiece(random),
-                () -> rehearseWhileStopped(random)));
+                rehearsal));
     Collections.shuffle(mishaps, random);
 
+    boolean mayBranch = false;
     for (Executable mishap : mishaps) {
       mishap.execute();
+      mayBranch |= mishap.equals(rehearsal);
       commit(2);
       long applied = cluster.leader(0).machines.get(0).appliedPosition();
+      Set<BackupVerdict> allowed =
+          mayBranch
+              ? Set.of(BackupVerdict.WHOLE, BackupVerdict.BRANCHED)
+              : Set.of(BackupVerdict.WHOLE);
       ClusterStatus status =
-          await().until(() -> cluster.anyUp().status(), it -> isCalledCompleteThrough(it, applied));
+          await().until(() -> cluster.anyUp().status(), it -> isCalled(allowed, it, applied));
       // A second history is the one case in which the manual tells the operator to choose.
       choice = Verdicts.of(status) == BackupVerdict.BRANCHED ? NEWEST : Choice.NONE;
       assertThat(shard(choice).lastIndex()).isGreaterThanOrEqualTo(applied);
@@ -260,8 +267,8 @@ class ContinuousBackupTest {
     assertThat(cluster.anyUp().commands(0)).doesNotContain("rehearsed");
   }
 
-  private boolean isCalledCompleteThrough(ClusterStatus status, long index) {
-    return List.of(BackupVerdict.WHOLE, BackupVerdict.BRANCHED).contains(Verdicts.of(status))
+  private boolean isCalled(Set<BackupVerdict> allowed, ClusterStatus status, long index) {
+    return allowed.contains(Verdicts.of(status))
         && status.getShards(0).getBackupMap().values().stream()
             .allMatch(it -> it.getIndex() >= index && it.getProblem().isEmpty());
   }

@@ -224,6 +224,24 @@ class UnwitnessedLeaderTest {
   }
 
   @Test
+  void theyCloseThoughAllHaveRestartedAndOneIsBehind() {
+    TestNode lagging = cluster.without(cluster.leader(0)).getFirst();
+    lagging.crash();
+    cluster.commit(0, "weigh");
+    witness.cutOff = ALL;
+    for (TestNode node : cluster.without(lagging)) {
+      assertThat(node.machines.get(0).propose("give dose")).failsWithin(TestCluster.DEADLINE);
+    }
+    cluster.nodes.forEach(TestNode::crash);
+    witness.lodge(0, "n4", furthest().toBuilder().setChecksum(7).build());
+
+    witness.cutOff = Set.of();
+    cluster.nodes.forEach(TestNode::start);
+
+    await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
+  }
+
+  @Test
   void theyCloseThoughOneHasRestartedAndWaitsToCatchUp() {
     TestNode leader = cluster.leader(0);
     TestNode lagging = cluster.without(leader).getFirst();

@@ -180,6 +180,22 @@ class PlannerTest {
   }
 
   @Test
+  void aNewShardLacksOneReplicaAtMostAndHasNoneOnANodeThatIsDown() {
+    create(3, 3, 3);
+    assertThat(MapEdits.withShards(map, 4, List.of("n0", "n1")).getGroupsOrThrow(3).getVotersList())
+        .containsExactlyInAnyOrder("n0", "n1");
+
+    create(5, 5, 3);
+    List<String> nodes = Groups.nodeNames(map);
+    assertThat(MapEdits.withShards(map, 4, nodes.subList(0, 3)).getGroupsOrThrow(3).getVotersList())
+        .hasSize(3);
+    // With three voters, two would be a majority.
+    ClusterMap ofFive = map.toBuilder().setReplicas(5).build();
+    assertThatThrownBy(() -> MapEdits.withShards(ofFive, 4, nodes.subList(0, 3)))
+        .hasMessageContaining("4 nodes that are up");
+  }
+
+  @Test
   void mistakenCommandsAreRefusedWithTheCause() {
     create(3, 3, 3);
     List<String> nodes = Groups.nodeNames(map);

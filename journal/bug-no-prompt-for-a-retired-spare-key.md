@@ -7,3 +7,5 @@
 **Fix.** A device that adopts a succession, and knew of a spare key, gives a notice. The page's leads to *Replace my spare key*. Nothing asks the authority for it.
 
 **Test.** `ReplacedKeyTest`.
+
+**At a shared PC** a retired phrase was still refused with no way forward, as a later review found. The refusal now says where to make a new key (`SharedPcTest`, seen to fail without that). The PC still gives no reason when it locks.

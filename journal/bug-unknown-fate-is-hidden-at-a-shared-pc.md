@@ -6,4 +6,4 @@
 
 **Fix.** The line counts them, for the list, a banner, the lock screen and the question before signing out.
 
-**Test.** `ConversationRoutesTest.aMessageOfUnknownFateIsCountedInItsLine`.
+**Test.** `ConversationRoutesTest.aMessageOfUnknownFateIsCountedInItsLine`, and in a browser `RestoredPageTest.aMessageOfUnknownFateIsInSightAtASharedPc`.

@@ -48,7 +48,8 @@ class ForgottenPostsTest extends Laboratory {
           post(report(minute, "", results.toArray(String[]::new)).replace("7N", ward));
         }
         assertThat(valuesWithoutDoubt()).as("seed %d", seed).isSubsetOf(right.entrySet());
-        assertThat(String.join("\n", WARDS.stream().flatMap(it -> standingIn(it).stream()).toList()))
+        assertThat(
+                String.join("\n", WARDS.stream().flatMap(it -> standingIn(it).stream()).toList()))
             .as("seed %d", seed)
             .satisfies(all -> right.forEach((k, v) -> assertThat(all).contains(k + ": " + v)));
       }

@@ -2,6 +2,7 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
+import java.io.IOException;
 import java.util.Optional;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -72,6 +73,42 @@ class AsShownTest extends WardTest {
   }
 
   @Test
+  void sendingARefusedCorrectionAgainNeitherChangesItsPatientNorUndoesAWithdrawal()
+      throws IOException {
+    long order = nadia.say(ward, Content.of("Oxycodone 10 mg").about(JANE));
+    Clinician tablet = enrol(nadia.device().user().name(), "Nadia Karim");
+    Tab other = browse(tablet).open("Triage");
+    tab.open("Triage").actOn("10 mg", "Correct");
+    assertThat(tab.composer()).hasValue("Oxycodone 10 mg");
+    assertThat(other.saved("10 mg")).isVisible();
+    nadia.goOffline();
+    tab.send("Oxycodone 5 mg");
+    assertThat(tab.message("5 mg")).containsText("Waiting for a connection");
+    Message first =
+        Item.messagesIn(tablet.device().conversation(ward).from(order, 1).join()).getFirst();
+    tablet.say(ward, Content.of("Oxycodone 2 mg").about(JOHN).correcting(first));
+
+    nadia.comeBack();
+
+    assertThat(tab.find(".outbox")).containsText("corrected or withdrawn since");
+    assertThat(tab.find(".outbox .patient")).containsText("Jane Doe");
+    sendAgainInVain("First try");
+    other.actOn("2 mg", "Withdraw");
+    other.press("Withdraw it");
+    assertThat(tab.find(".withdrawal")).isVisible();
+    sendAgainInVain("Second try");
+  }
+
+  /** Sends keep their order, so it has been judged once a later one is saved. */
+  private void sendAgainInVain(String later) {
+    tab.page().waitForResponse(it -> it.url().contains("resend"), () -> tab.press("Send again"));
+    tab.send(later);
+    assertThat(tab.saved(later)).isVisible();
+    assertThat(tab.find(".outbox")).containsText("corrected or withdrawn since");
+    assertThat(tab.saved("Oxycodone 5 mg")).hasCount(0);
+  }
+
+  @Test
   void aLeftoverCorrectionNeitherTakesTheBoxNorUndoesAWithdrawal() {
     nadia.found("Mess", oscar);
     nadia.say(ward, "Start Biktarvy");
@@ -92,7 +129,24 @@ class AsShownTest extends WardTest {
   }
 
   @Test
-  void aMentionLastsThroughEditsAndCorrectionsUntilItsNameIsDeleted() {
+  void aCorrectionThatIsRefusedForSomethingNewCanBeEdited() {
+    nadia.say(ward, "Heparin 5000 units");
+    tab.open("Triage").actOn("Heparin", "Correct");
+    assertThat(tab.composer()).hasValue("Heparin 5000 units");
+    tab.press("Only if nothing new");
+    nadia.goOffline();
+    oscar.say(ward, "She is bleeding");
+    tab.send("Heparin 500 units");
+    nadia.comeBack();
+
+    tab.press("Edit");
+
+    assertThat(tab.composer()).hasValue("Heparin 500 units");
+    assertThat(tab.find(".composer .quote")).containsText("Heparin 5000 units");
+  }
+
+  @Test
+  void aMentionLastsThroughEditsAndCorrectionsUntilItsNameIsDeleted() throws IOException {
     tab.open("Triage").composer().pressSequentially("@lun");
     tab.find("[role=option]").click();
     String mention = tab.composer().inputValue();
@@ -113,6 +167,9 @@ class AsShownTest extends WardTest {
 
     assertThat(tab.saved("Chen")).isVisible();
     assertThat(tab.saved("Chen").locator(".mention")).hasCount(0);
+    Tab his = browse(oscar).open("Triage");
+    assertThat(his.texts().last()).hasText("Chen: 500 units");
+    assertThat(his.find(".message[data-index]").last()).not().containsText("Mentions you");
   }
 
   @Test

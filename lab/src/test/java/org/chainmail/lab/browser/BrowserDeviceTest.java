@@ -318,6 +318,32 @@ class BrowserDeviceTest extends BrowserTest {
         .until(() -> oscar.device().devicesOf(Set.of(mina)).join().isEmpty());
   }
 
+  /** One of two runs that differ by a character has half an emoji at any buffer's edge. */
+  @Test
+  void emojiAndLongWordsOutlastAReloadInTheListTheTimelineAndADraft() throws IOException {
+    Tab phone = phone();
+    String emoji = "💉".repeat(290);
+    oscar.correct(ward, oscar.say(ward, "a " + "7,".repeat(400)), "b " + "8,".repeat(400));
+    for (String text : List.of(emoji, "x" + emoji)) {
+      oscar.say(ward, text);
+      assertThat(phone.texts().last()).hasText(text);
+      phone.page().reload();
+      assertThat(phone.texts().last()).hasText(text);
+      assertThat(phone.line("Triage")).containsText(text);
+    }
+    assertThat(phone.texts().nth(1)).hasText("b " + "8,".repeat(400));
+
+    String draft = emoji + "5" + emoji;
+    phone.composer().fill(draft);
+    Tab other = phone.another(site.address());
+    assertThat(other.line("Triage")).containsText("Draft");
+    other.page().close();
+    phone.page().reload();
+    assertThat(phone.composer()).hasValue(draft);
+    phone.press("Send");
+    await().atMost(Chromium.PATIENCE).until(() -> textsAtOscars().contains(draft));
+  }
+
   @Test
   void aFrozenTabLeavesTheDeviceToTheOneInFront() throws IOException {
     Tab behind = phone();

@@ -115,6 +115,10 @@ class ChatTest extends BrowserTest {
     noor.screenshot("unanswered");
     noor.press("I have reached them");
     assertThat(noor.find(".banner")).hasCount(0);
+    assertThat(noor.saved("Bed 2")).containsText("without an acknowledgement from");
+    noor.press("Members and export");
+    assertThat(new String(noor.download("Save a transcript"), StandardCharsets.UTF_8))
+        .contains("people were reached in another way");
   }
 
   @Test

@@ -268,6 +268,36 @@ class PagerScreensTest extends WardTest {
   }
 
   @Test
+  void aTeamCallSaysWhoIsNotWokenAndThatItWasWithdrawn() throws IOException {
+    try (AuthorityClient authority = once(Hospital.class, Hospital::new).authority()) {
+      authority.listRoles(
+          List.of(
+              ListRole.newBuilder()
+                  .setName("Stroke lead")
+                  .addPeople(oscar.device().user().name())
+                  .build()));
+    }
+    oscar.goOffline();
+    tab.press("On call");
+    tab.press("Call a team");
+    tab.page().getByLabel("What and where").fill("Stroke, Ward 9");
+    tab.page().getByLabel("Stroke lead").check();
+    tab.press("Call 1 role");
+
+    assertThat(tab.find("dialog .not-woken")).containsText(Pattern.compile("Oscar Lund.*Phone"));
+
+    tab.press("Open Stroke lead");
+    tab.actOn("Ward 9", "Withdraw");
+    tab.press("Withdraw it");
+    tab.press("Back to conversations");
+    tab.press("On call");
+    tab.press("Call a team");
+    tab.find("dialog").getByText("My call of").click();
+    assertThat(tab.find("dialog .findings li")).containsText("Withdrawn.");
+    assertThat(tab.find("dialog")).not().containsText("Not called");
+  }
+
+  @Test
   void aWardThatYouHaveLeftLooksLeft() {
     nadia
         .device()

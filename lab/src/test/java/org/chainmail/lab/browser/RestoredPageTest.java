@@ -2,13 +2,16 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
+import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -145,6 +148,48 @@ class RestoredPageTest extends BrowserTest {
     his.press("Compare");
 
     assertThat(his.find("dialog .panel")).containsText("have the same messages");
+  }
+
+  @Test
+  void aMessageOfUnknownFateIsInSightAtASharedPc() throws IOException {
+    Clinician ada = enrol("Ada Stone");
+    RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
+    ada.device().addSpareKey(phrase.key(), "phrase", "").join();
+    Clinician ben = enrol("Ben Weber");
+    ConversationId ward = ada.found("Ward 7", ben);
+    ben.device().catchUp().join();
+    try (PageSite site = hospital.site();
+        Network network = new Network()) {
+      Tab pc = browse(site.address(), network);
+      pc.page().onDialog(Dialog::accept);
+      pc.press("This is a shared computer");
+      enter(pc, phrase, "Sign in");
+      pc.open("Ward 7").press("Urgent");
+      pc.page().waitForFunction("() => navigator.serviceWorker.controller");
+      network.cut();
+      pc.send("Stop the heparin");
+      assertThat(pc.message("heparin")).containsText("Waiting for a connection");
+      pc.press("Lock");
+      assertThat(pc.find(".entrance")).containsText("may not have been sent");
+      announceRestore(ward);
+      assertThat(browse(ben).open("Ward 7").find(".panel")).containsText("restored from a backup");
+      network.mend();
+
+      enter(pc, phrase, "Unlock");
+
+      assertThat(pc.line("Ward 7")).containsText("May not be sent");
+      pc.press("Sign out");
+      assertThat(pc.find("dialog")).containsText("Ward 7");
+      pc.press("Cancel");
+      pc.open("Ward 7");
+      assertThat(pc.message("heparin")).containsText("may or may not have been sent");
+    }
+  }
+
+  private static void enter(Tab pc, RecoveryPhrase phrase, String verb) {
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").fill(String.join(" ", phrase.words()));
+    pc.press(verb);
   }
 
   @Test

@@ -195,6 +195,7 @@ class SharedPcTest extends BrowserTest {
     pc.page().getByLabel("Recovery phrase").fill(old);
     pc.press("Unlock");
     assertThat(pc.find(".entrance")).containsText("If you have a newer spare key");
+    assertThat(pc.find(".entrance")).containsText("make a new one");
     assertThat(pc.find(".entrance")).containsText("give both keys again");
     assertThat(pc.find(".entrance")).not().containsText("did not answer");
 

@@ -36,6 +36,7 @@ import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.PushSubscription;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -487,6 +488,59 @@ class WhoIsCalledTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(5));
 
     assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, -13})
+  void aCallOutlastsAMomentInWhichTheAuthoritysClockIsFarOut(int hours) {
+    call(ward, Content.of("Bed 4").asUrgent());
+
+    putTheAuthoritysClockOutBy(Duration.ofHours(hours));
+
+    assertThat(calledSoon()).contains(doctor.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while no member is online")
+  void soDoesOneForWhichNoMemberIsOnline() {
+    call(ward, Content.of("Bed 4").asUrgent());
+    suspend(sister, doctor, nurse);
+
+    putTheAuthoritysClockOutBy(Duration.ofHours(13));
+
+    assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the holder once the stand-in has no device")
+  void aStandInWhoLosesHisOnlyDeviceGivesWay() {
+    long from = site.authority().machine().wallMillis() + 1000;
+    ListRole.Builder order = ListRole.newBuilder();
+    List.of(doctor, nurse, locum).forEach(it -> order.addPeople(it.user().name()));
+    order
+        .addShiftsBuilder()
+        .setFromMs(from)
+        .setToMs(from + Duration.ofHours(8).toMillis())
+        .setHolder(nurse.user().name())
+        .setBackup(locum.user().name());
+    paging.setShifts(ROLE, order.build());
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(summaryOn(sister, thread).duty().orElseThrow().holder()).contains(nurse.user());
+    handOver(doctor, locum);
+
+    doctor.revoke();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(summaryOn(sister, thread).duty().orElseThrow().holder())
+        .as("the holder once the stand-in has no device")
+        .contains(locum.user());
+  }
+
+  private void putTheAuthoritysClockOutBy(Duration error) {
+    site.authority().machine().shiftClock(error.toMillis());
+    world.runFor(Duration.ofSeconds(5));
+    site.authority().machine().shiftClock(-error.toMillis());
+    world.runFor(Duration.ofMinutes(5));
   }
 
   @ParameterizedTest

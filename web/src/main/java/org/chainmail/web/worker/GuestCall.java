@@ -145,7 +145,9 @@ final class GuestCall {
     public void onClosed(Disconnect why) {
       if (why.reason() == Disconnect.Reason.REVOKED) {
         hangUp();
-        answer.fail("this sign-in, or its spare key, has been revoked");
+        answer.fail(
+            "this sign-in, or its spare key, has been revoked. If it is the key, make a new one on"
+                + " a device of your own, under \"You and your devices\"");
       } else if (why.reason() == Disconnect.Reason.EXPIRED && signer != null) {
         // This PC's clock is slow, and took the sign-in for one that can still be unlocked.
         hangUp();

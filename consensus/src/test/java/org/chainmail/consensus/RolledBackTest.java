@@ -24,10 +24,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What restarted replicas make of the positions that were lodged outside. */
 class RolledBackTest {
   private static final Position FAR = Positions.of(1_000, 1_000_000);
+  private static final Duration LONGER_THAN_A_FOLLOWER_WAITS = Duration.ofSeconds(7);
 
   private final TestWitness witness = new TestWitness();
   private TestCluster cluster;
@@ -213,6 +216,59 @@ class RolledBackTest {
     restarted.start();
     cluster.commit(0, "stop dose");
     cluster.awaitAgreement(0, cluster.nodes.subList(0, 2), List.of("admit", "stop dose"));
+  }
+
+  @ParameterizedTest(name = "the lagging replica restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPledgeOnOneOldDiskClosesNothingWhileTheIntactReplicaIsSilent(boolean restarts)
+      throws IOException {
+    TestNode intact = silentBesideAStalePledge(restarts);
+
+    intact.start();
+
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "stop dose"));
+    assertThat(closed()).containsExactly(false);
+  }
+
+  @Test
+  void thatShardClosesOnceTheSilentReplicaIsGivenUp() throws IOException {
+    TestNode intact = silentBesideAStalePledge(true);
+
+    await()
+        .untilAsserted(
+            () -> cluster.run(ClusterCommand.newBuilder().setAbandonNode(intact.name())));
+
+    assertThat(cluster.leader(0).machines.get(0).replica().mayHaveLostData()).isTrue();
+  }
+
+  private TestNode silentBesideAStalePledge(boolean laggingRestarts) throws IOException {
+    TestNode lagging = cluster.nodes.get(0);
+    TestNode old = cluster.nodes.get(1);
+    TestNode intact = cluster.nodes.get(2);
+    closedAfterStart();
+    intact.crash();
+    await().until(() -> old.storedState(0).containsPledges(lagging.name()));
+    old.crash();
+    Map<TestNode, Path> image = imagesOf(List.of(old));
+    List.of(old, intact).forEach(TestNode::start);
+    cluster.awaitSettled();
+    await().until(() -> cluster.nodes.stream().allMatch(it -> it.storedState(0).getShunnedCount() == 0));
+    cluster.isolate(lagging);
+    cluster.commit(0, "stop dose", List.of(old, intact));
+    long lacked = Math.max(old.machines.get(0).appliedPosition(), intact.machines.get(0).appliedPosition());
+    await().until(() -> furthest().getIndex() >= lacked);
+
+    intact.crash();
+    rollBack(image);
+    if (laggingRestarts) {
+      lagging.crash();
+      lagging.start();
+    }
+    cluster.heal();
+    old.start();
+    await().until(() -> old.status().getAwaitedList().equals(List.of(intact.name())));
+    await().during(LONGER_THAN_A_FOLLOWER_WAITS).until(() -> old.state(0) == ReplicaStatus.State.UNCONFIRMED);
+    return intact;
   }
 
   @Test

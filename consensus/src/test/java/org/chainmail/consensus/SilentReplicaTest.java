@@ -11,7 +11,6 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.ReplicaState;
-import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,7 +75,7 @@ class SilentReplicaTest {
       b.start();
       c.start();
       cluster.awaitSettled();
-      await().until(() -> cluster.nodes.stream().allMatch(node -> isUnbound(stateOf(node))));
+      await().until(() -> cluster.nodes.stream().allMatch(node -> isUnbound(node.storedState(0))));
       cluster.commit(0, "admit");
       a.crash();
       awaitPledges(List.of(b, c), a);
@@ -124,7 +123,7 @@ class SilentReplicaTest {
           .until(() -> !cluster.tryCommit(0, "no", List.of(a, b)));
 
       cluster.heal();
-      await().until(() -> cluster.nodes.stream().allMatch(node -> isUnbound(stateOf(node))));
+      await().until(() -> cluster.nodes.stream().allMatch(node -> isUnbound(node.storedState(0))));
       c.crash();
       cluster.commit(0, "stop dose");
       a.crash();
@@ -183,7 +182,7 @@ class SilentReplicaTest {
   }
 
   private static boolean holdsAll(TestNode holder, List<TestNode> makers, TestNode silent) {
-    ReplicaState state = stateOf(holder);
+    ReplicaState state = holder.storedState(0);
     return holder.state(0).getNumber() >= ReplicaStatus.State.FOLLOWER_VALUE
         && makers.stream()
             .filter(maker -> !maker.equals(holder))
@@ -193,13 +192,5 @@ class SilentReplicaTest {
 
   private static boolean isUnbound(ReplicaState state) {
     return state.getShunnedCount() == 0 && state.getPledgesCount() == 0;
-  }
-
-  private static ReplicaState stateOf(TestNode node) {
-    try {
-      return ReplicaStore.readState(node.data.resolve("shard-0"));
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
   }
 }

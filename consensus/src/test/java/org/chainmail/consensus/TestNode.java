@@ -21,6 +21,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.admin.ClusterStatus;
@@ -117,6 +119,14 @@ final class TestNode implements Cluster.Listener {
 
   void wipe() throws IOException {
     Disk.delete(data);
+  }
+
+  ReplicaState storedState(int shard) {
+    try {
+      return ReplicaStore.readState(data.resolve("shard-" + shard));
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
   }
 
   Path copyDisk() throws IOException {

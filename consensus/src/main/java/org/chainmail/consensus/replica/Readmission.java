@@ -280,7 +280,8 @@ final class Readmission {
       throws IOException {
     if (isOpenShardsVoter(round.placement)
         && !found.lost()
-        && clearance.refutes(found.position(), round.witnessedSoFar)) {
+        && clearance.refutes(found.position(), round.witnessedSoFar)
+        && !mayRestOnAStalePledge(round.placement, replies)) {
       Map<String, ProbeReply> all = new HashMap<>(replies);
       all.put(context.self(), describeTo(context.self()));
       OptionalLong receipted = whereReceiptsEnded(round.placement, found, all);
@@ -294,6 +295,17 @@ final class Readmission {
       closing.close();
       probe(afterRound); // Tells the others.
     }
+  }
+
+  /**
+   * A holder's old disk may show a pledge that was taken back. The silent voter may then have all
+   * that the others lack, so only a pledge that its maker still keeps is ground to close the shard.
+   */
+  private boolean mayRestOnAStalePledge(Placement placement, Map<String, ProbeReply> replies) {
+    Set<String> counted = withAbandoned(placement, replies).keySet();
+    return placement.getVotersList().stream()
+        .filter(voter -> !voter.equals(context.self()) && !counted.contains(voter))
+        .anyMatch(voter -> !context.shuns(voter));
   }
 
   private static boolean areVotersServing(Placement placement, Map<String, ProbeReply> replies) {
@@ -377,6 +389,9 @@ final class Readmission {
         return;
       }
       if (!lost && isExposed(found.position(), round)) {
+        if (mayRestOnAStalePledge(placement, replies)) {
+          return;
+        }
         lost = true;
         Map<String, ProbeReply> all = new HashMap<>(counted);
         all.put(context.self(), own);

@@ -18,8 +18,7 @@ Every receipt is held by one of any two members, so two such witnesses expose an
 **Left.** The wait stays if one of the two restarts while the other is out of reach, or if a cut lasts two minutes, when their kernels drop the old links (`NoWitnessTest`, expected to fail).
 The nodes then see just what they would had they been resumed, after a receipt on the dead witness and on one that has since got an old disk. `WitnessRuleTest` shows the index that going on would reuse.
 
-**A new key of the authority** has every server drop its links at once, and so causes that wait with no second fault. An independent check by a model showed it in three runs of three.
-No fix was attempted, and it has no test. A witness could keep its nodes' links until their new ones have begun.
+[A new key of the authority](bug-new-key-stopped-chat-beside-a-dead-witness.md) caused that wait too.
 
 | Weighed, and not built | Why not |
 |---|---|

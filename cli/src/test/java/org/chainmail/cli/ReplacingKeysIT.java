@@ -139,6 +139,27 @@ class ReplacingKeysIT {
   }
 
   @Test
+  void chatGoesOnBesideADeadWitnessThroughTwoNewKeys() throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up("--nodes=3", "--witnesses=3");
+      ward.enroll("alice", "bob");
+      String chat = ward.create("alice", "Ward 7", "bob");
+      ward.onCluster("authority", "root", path("root")).succeeds();
+      LocalCluster.open(ward.dir()).witnesses().getLast().kill();
+
+      List<String> keys = List.of("first", "second");
+      for (String key : keys) {
+        replaceKey(ward, key, "--not-stolen").succeeds();
+        ward.enroll(key); // Whom only the new key certifies.
+        ward.as("alice", "add", chat, key).succeeds();
+        ward.as(key, "send", chat, key).succeeds();
+      }
+
+      assertThat(Ward.texts(ward.read("bob", chat))).isEqualTo(keys);
+    }
+  }
+
+  @Test
   void aNodeAWitnessAnOperatorAndTheKeeperGoOnWithNewKeys() throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up("--nodes=1");

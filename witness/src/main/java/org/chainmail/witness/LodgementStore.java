@@ -34,6 +34,7 @@ import org.chainmail.storage.Database;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Successions;
 import org.chainmail.wire.witness.Lodgements;
 
 /**
@@ -122,6 +123,7 @@ final class LodgementStore {
 
   FrameHandler serve(Connection connection, Certificate node) {
     onDisk(() -> connection.send(all().setAcknowledges(true).build()));
+    Successions.onlyMuteAtNext(connection); // Or the node could not tell that from a rollback.
     long link = ++links;
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
     lastOpened.put(name, link);

@@ -6,10 +6,12 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Successions;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ final class WitnessLink implements FrameHandler {
 
     void onPong(WitnessLink link);
 
-    /** It may be dead without its socket knowing, and is no longer to be used. */
+    /** It is muted, or may be dead without its socket knowing, and is no longer to be used. */
     void onSilent(WitnessLink link);
 
     /** It has been heard for the first time, or has ended. */
@@ -125,7 +127,7 @@ final class WitnessLink implements FrameHandler {
     }
     unansweredTicks += unanswered.isEmpty() ? 0 : 1;
     ticksSincePing += ticksSincePing == 0 ? 0 : 1;
-    if (silentTicks() > MOST_UNANSWERED_TICKS) {
+    if (connection.isMuted() || silentTicks() > MOST_UNANSWERED_TICKS) {
       listener.onSilent(this);
     } else if (pings) {
       ping();
@@ -175,6 +177,7 @@ final class WitnessLink implements FrameHandler {
     }
     if (!heard) {
       heard = true;
+      Successions.onlyMuteAtNext(Objects.requireNonNull(connection));
       listener.onChange(this);
     } else if (said.getAcknowledges() && !unanswered.isEmpty()) {
       onAnswer(unanswered.remove());

@@ -67,6 +67,7 @@ public final class Connection {
   private @Nullable Disconnect failure;
   private boolean admissionOwed;
   private volatile boolean closed;
+  private volatile boolean muted;
 
   Connection(Channel channel) {
     this.channel = channel;
@@ -108,6 +109,15 @@ public final class Connection {
     return !closed;
   }
 
+  /** No message passes either way any more. Pings and their answers do. */
+  public boolean isMuted() {
+    return muted;
+  }
+
+  void mute() {
+    muted = true;
+  }
+
   /** False while more than the channel's high water mark waits to be sent. */
   public boolean isWritable() {
     return isClear() || channel.isWritable();
@@ -125,7 +135,7 @@ public final class Connection {
 
   /** Takes over one reference to the buffer. */
   public void write(ByteBuf frame) {
-    if (closed) {
+    if (closed || muted) {
       frame.release();
     } else {
       confirmAdmission();
@@ -144,7 +154,7 @@ public final class Connection {
 
   /** On the event loop. As writes and a flush, and cheaper for a server. */
   public void send(List<ByteString> frames) {
-    if (closed) {
+    if (closed || muted) {
       return;
     }
     confirmAdmission();
@@ -328,7 +338,7 @@ public final class Connection {
 
   /** A whole binary message that has passed the pipeline by. */
   void onMessage(byte[] message) throws IOException {
-    if (handler != null && failure == null) {
+    if (handler != null && failure == null && !muted) {
       handler.onFrame(Unpooled.wrappedBuffer(sealing == null ? message : sealing.open(message)));
     }
   }
@@ -356,7 +366,11 @@ public final class Connection {
 
     private void dispatch(Object message, FrameHandler handler) throws IOException {
       switch (message) {
-        case BinaryWebSocketFrame frame -> handler.onFrame(frame.content());
+        case BinaryWebSocketFrame frame -> {
+          if (!muted) {
+            handler.onFrame(frame.content());
+          }
+        }
         case PingWebSocketFrame ping -> {
           if (channel.isWritable()) {
             channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));

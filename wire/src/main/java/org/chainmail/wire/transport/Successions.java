@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
@@ -41,13 +42,36 @@ public final class Successions {
           .<AuthorityKeys, CompletableFuture<Void>>build()
           .asMap();
 
+  private static final AttributeKey<Connection> TO_MUTE = AttributeKey.valueOf("toMute");
+
+  /** For both ends to take up the new key, and to meet again. */
+  private static final Duration MUTED_LIFE = Duration.ofMinutes(5);
+
   private Successions() {}
 
-  /** Its peer may have been admitted on a thief's word. */
   public static void closeAtNext(Channel channel, AuthorityKeys keys) {
-    Runnable closing = channel::close;
+    Runnable closing = () -> drop(channel);
     keys.watch(closing);
     channel.closeFuture().addListener(_ -> keys.unwatch(closing));
+  }
+
+  /**
+   * A succession is to leave it open for a while, but {@linkplain Connection#isMuted muted}, so that
+   * one end can still see that the other's process has run on.
+   */
+  public static void onlyMuteAtNext(Connection connection) {
+    connection.channel().attr(TO_MUTE).set(connection);
+  }
+
+  /** Its peer may have been admitted on a thief's word. */
+  static void drop(Channel channel) {
+    Connection spared = channel.attr(TO_MUTE).get();
+    if (spared == null) {
+      channel.close();
+    } else {
+      spared.mute();
+      channel.eventLoop().schedule(() -> channel.close(), MUTED_LIFE.toSeconds(), TimeUnit.SECONDS);
+    }
   }
 
   /** Adopts any later succession that a server has. The result never fails. */

@@ -8,4 +8,4 @@
 
 **Test.** `HoldsAfterRestoreTest.nobodyStaysBehindForAHoldThatTheWitnessHas`, seen to fail. The fault run was not repeated.
 
-**Left.** A removal that only the witnesses have is repeated, but not handed back, so its part still lacks entries. The epoch that follows it in the same run is not lodged, and a reader could not tell that from a message.
+**Left.** A removal that only the witnesses have is repeated, but not handed back, so its part still lacks entries. The epoch that follows it in the same run is not lodged, and a reader could not tell that from a message. So handing back the removal alone would not end it, and that was not tried. `WitnessedChangesTest.nobodyStaysBehindForARemovalThatOnlyTheWitnessesHave` is expected to fail.

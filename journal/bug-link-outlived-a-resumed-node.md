@@ -11,4 +11,7 @@ A witness told what it held only as a link began, and turned an old link away on
 
 **Test.** `LodgementStoreTest.aLinkThatOutlivedAnotherProcessOfItsNodeIsToldEveryWordBeforeItsNextAnswer`.
 
-**Left.** A node whose undone future never reached a witness, because it was down or cut off throughout, can still find its old links alive for two minutes. Witnesses would have to pass each word on to every node. That was not shown or tried.
+**A node that was down or cut off throughout** the undone future opened no newer link, and so was told nothing. That was from reading. Nodes ping at least once a second, so a witness now also tells every word to a link that has been silent for 2 s, before it answers.
+The tests are `LodgementStoreTest.soIsOneThatHasBeenSilentButNotOneThatKeptPinging` and `ResumedMemoryTest.nodesWhoseLinksOutliveTheRollbackHearOfIt`. Neither was run without the fix. It costs one frame after each stall.
+
+**Left.** A snapshot that is resumed within 2 s of the node's last ping.

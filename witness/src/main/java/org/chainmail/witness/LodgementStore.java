@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
@@ -47,6 +49,9 @@ final class LodgementStore {
   /** Enough for a node that has led every shard of the largest cluster. */
   private static final int MOST_BYTES = 512 * 1024;
 
+  /** A node that runs pings at least once a second. */
+  private static final long LONGEST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final ByteString KEPT =
       Lodgements.newBuilder().setAcknowledges(true).build().toByteString();
 
@@ -59,6 +64,7 @@ final class LodgementStore {
 
   private final Path folder;
   private final Executor afterReads;
+  private final Ticker ticker;
   private final Counter stored;
   private final Consumer<RuntimeException> onFailure;
   private final JointWords joint;
@@ -80,12 +86,14 @@ final class LodgementStore {
       Path folder,
       LodgedChanges changes,
       Executor afterReads,
+      Ticker ticker,
       Counter stored,
       Consumer<RuntimeException> onFailure)
       throws IOException {
     PrivateFiles.createFolder(folder);
     this.folder = folder;
     this.afterReads = afterReads;
+    this.ticker = ticker;
     this.changes = changes;
     joint = new JointWords(folder);
     this.stored = stored;
@@ -129,6 +137,26 @@ final class LodgementStore {
     lastOpened.put(name, link);
     return new FrameHandler() {
       private long toldAsOf = link;
+      private long heardNanos = ticker.read();
+
+      @Override
+      public void onPing() {
+        if (endsASilence()) {
+          tellEveryWord();
+        }
+      }
+
+      /** The node may have been resumed, from before words that others lodged meanwhile. */
+      private boolean endsASilence() {
+        long before = heardNanos;
+        heardNanos = ticker.read();
+        return heardNanos - before > LONGEST_SILENCE_NANOS;
+      }
+
+      private void tellEveryWord() {
+        toldAsOf = links;
+        onDisk(() -> connection.send(all().build()));
+      }
 
       @Override
       public void onFrame(ByteBuf frame) throws Disconnect {
@@ -141,9 +169,8 @@ final class LodgementStore {
             frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
         LodgementFrame lodgement = LodgementFrame.decode(bytes);
         // Another process of that name may have run meanwhile, and this one been resumed since.
-        if (toldAsOf < lastOpened.getOrDefault(name, link)) {
-          toldAsOf = links;
-          onDisk(() -> connection.send(all().build()));
+        if (endsASilence() || toldAsOf < lastOpened.getOrDefault(name, link)) {
+          tellEveryWord();
         }
         onDisk(() -> keep(lodgement, name, connection, link));
       }

@@ -94,6 +94,11 @@ final class OwnerThread {
       }
 
       @Override
+      public void onPing() {
+        others.onPing();
+      }
+
+      @Override
       public void onClose(Disconnect why) {
         guarded(() -> loop.execute(() -> owner.datings.onClose(connection))).run();
         others.onClose(why);

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -115,6 +116,7 @@ public final class Witness implements AutoCloseable {
             config.data().resolve("positions"),
             changes,
             watch.timing(nodes.next()),
+            Ticker.systemTicker(),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
     WitnessService.Surroundings around =

@@ -2,6 +2,7 @@ package org.chainmail.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LodgementStoreTest {
   private static final ByteString FIRST = ByteString.copyFromUtf8("an early and longer word");
@@ -41,6 +44,7 @@ class LodgementStoreTest {
 
   private final Certificate node = Issuer.generate().newIdentity(Role.RELAY, "n1").certificate();
   @TempDir Path folder;
+  private Duration now = Duration.ZERO;
   private Care care = Care.WRITE;
   private Executor afterReads = Runnable::run;
 
@@ -138,11 +142,42 @@ class LodgementStoreTest {
     assertThat(said.get(1).getLodgementsList()).containsExactly(LAST);
   }
 
+  @ParameterizedTest(name = "it pings first: {0}")
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatHasBeenSilentButNotOneThatKeptPinging(boolean pings) throws IOException {
+    LodgementStore store = open();
+    EmbeddedChannel resumed = new EmbeddedChannel();
+    FrameHandler old = connect(store, resumed, node);
+    Certificate leader = Issuer.generate().newIdentity(Role.RELAY, "n2").certificate();
+    lodge(connect(store, new EmbeddedChannel(), leader), Care.SYNC, LAST);
+    for (int i = 0; i < 5; i++) {
+      now = now.plusSeconds(1);
+      old.onPing();
+    }
+    assertThat(saidOn(resumed)).hasSize(1);
+
+    now = now.plusSeconds(3);
+    if (pings) {
+      old.onPing();
+    }
+    lodge(old, Care.SYNC, FIRST);
+
+    List<Lodgements> said = saidOn(resumed);
+    assertThat(said).map(Lodgements::getAcknowledges).containsExactly(false, true);
+    assertThat(said.getFirst().getLodgementsList()).containsExactly(LAST);
+  }
+
   private LodgementStore open() throws IOException {
     return new LodgementStore(
         folder.resolve("positions"),
         new LodgedChanges(folder.resolve("changes")),
         afterReads,
+        new Ticker() {
+          @Override
+          public long read() {
+            return now.toNanos();
+          }
+        },
         new SimpleMeterRegistry().counter("stored"),
         failure -> {
           throw failure;

@@ -105,6 +105,30 @@ class ResumedMemoryTest {
     assertIsNotSaved(give, ward);
   }
 
+  /** They took no part in what came after, so the witness still holds their links. */
+  @Test
+  @Hospital.Witnesses(3)
+  void nodesWhoseLinksOutliveTheRollbackHearOfIt() throws IOException, InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    saved(ward.send("good morning"));
+    int shard = ward.id().shard();
+    String leader = cluster.awaitSettled().getShards(shard).getLeader();
+    Server follower =
+        cluster.nodes().stream().filter(it -> !it.name().equals(leader)).findFirst().orElseThrow();
+    LodgedWord lostFuture = new LodgedWord(cluster, follower);
+
+    cluster.nodes().forEach(Server::pause);
+    try {
+      lostFuture.lodge(shard, folder);
+      Thread.sleep(Duration.ofSeconds(3)); // The age of the snapshots.
+    } finally {
+      cluster.nodes().forEach(Server::resume);
+    }
+
+    eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
+  }
+
   @Test
   @KnownIssue(failsAt = "an order that had no receipt")
   void norIfTheyAllCrashBeforeTheyHaveMissedTheWitnesses() throws IOException {

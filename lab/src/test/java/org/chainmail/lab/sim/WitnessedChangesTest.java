@@ -8,6 +8,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -90,6 +91,18 @@ class WitnessedChangesTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(wordsOn(nurse)).as("what the removed member reads").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the ward says that it lacks")
+  void nobodyStaysBehindForARemovalThatOnlyTheWitnessesHave() {
+    assertARemovalOutlastsARestore(List.of());
+    world.runFor(Duration.ofMinutes(10));
+
+    assertThat(wordsOn(sister)).containsExactly("not for the nurse");
+    assertThat(summaryOn(sister, ward).status().missing())
+        .as("what the ward says that it lacks")
+        .isEmpty();
   }
 
   @Test

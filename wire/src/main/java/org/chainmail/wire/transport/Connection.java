@@ -372,6 +372,7 @@ public final class Connection {
           }
         }
         case PingWebSocketFrame ping -> {
+          handler.onPing();
           if (channel.isWritable()) {
             channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
           }

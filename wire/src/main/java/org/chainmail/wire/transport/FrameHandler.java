@@ -18,6 +18,9 @@ public interface FrameHandler {
   /** The frames of one socket read have all been handled, so this is the time to flush. */
   default void onReadComplete() {}
 
+  /** The peer has sent a ping, which is answered after this call. */
+  default void onPing() {}
+
   /** The peer has answered a ping. */
   default void onPong() {}
 

@@ -31,6 +31,13 @@ public record UnlessRevoked(Hash peer, Predicate<Hash> isRevoked, FrameHandler h
   }
 
   @Override
+  public void onPing() {
+    if (!isRevoked.test(peer)) {
+      handler.onPing();
+    }
+  }
+
+  @Override
   public void onPong() {
     handler.onPong();
   }

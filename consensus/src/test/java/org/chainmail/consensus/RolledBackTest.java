@@ -252,10 +252,13 @@ class RolledBackTest {
     Map<TestNode, Path> image = imagesOf(List.of(old));
     List.of(old, intact).forEach(TestNode::start);
     cluster.awaitSettled();
-    await().until(() -> cluster.nodes.stream().allMatch(it -> it.storedState(0).getShunnedCount() == 0));
+    await()
+        .until(
+            () -> cluster.nodes.stream().allMatch(it -> it.storedState(0).getShunnedCount() == 0));
     cluster.isolate(lagging);
     cluster.commit(0, "stop dose", List.of(old, intact));
-    long lacked = Math.max(old.machines.get(0).appliedPosition(), intact.machines.get(0).appliedPosition());
+    long lacked =
+        Math.max(old.machines.get(0).appliedPosition(), intact.machines.get(0).appliedPosition());
     await().until(() -> furthest().getIndex() >= lacked);
 
     intact.crash();
@@ -267,7 +270,9 @@ class RolledBackTest {
     cluster.heal();
     old.start();
     await().until(() -> old.status().getAwaitedList().equals(List.of(intact.name())));
-    await().during(LONGER_THAN_A_FOLLOWER_WAITS).until(() -> old.state(0) == ReplicaStatus.State.UNCONFIRMED);
+    await()
+        .during(LONGER_THAN_A_FOLLOWER_WAITS)
+        .until(() -> old.state(0) == ReplicaStatus.State.UNCONFIRMED);
     return intact;
   }
 

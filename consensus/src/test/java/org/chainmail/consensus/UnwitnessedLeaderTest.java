@@ -335,6 +335,42 @@ class UnwitnessedLeaderTest {
   }
 
   @Test
+  void norDoesASurvivorOnTheWordOfOldCopiesThatNoteAnEarlierOutage() throws IOException {
+    TestNode leader = cluster.leader(0);
+    TestNode survivor = cluster.without(leader).getFirst();
+    List<TestNode> lost = cluster.without(survivor);
+    lost.forEach(TestNode::crash);
+    List<Path> copies = List.of(lost.getFirst().copyDisk(), lost.getLast().copyDisk());
+    lost.forEach(TestNode::start);
+    await().until(() -> cluster.leader(0).equals(leader));
+    cluster.commit(0, "weigh");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("weigh"));
+    await().during(Duration.ofSeconds(2)).until(() -> survivor.status().getReady());
+    witness.answer = new CompletableFuture<>();
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+    CompletableFuture<String> receipt = new CompletableFuture<>();
+    leader.machines.get(0).replica().show(0, () -> receipt.complete("saved"));
+    witness.answer.complete(true);
+    receipt.join();
+    leader.crash();
+    lost.forEach(TestNode::crash);
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
+
+    for (int at = 0; at < lost.size(); at++) {
+      TestNode old = lost.get(at);
+      old.restoreDisk(copies.get(at));
+      Disk.write(
+          old.data.resolve("shard-0/state"),
+          old.storedState(0).toBuilder().setReceiptsEndedAt(1).build());
+    }
+    lost.forEach(TestNode::start);
+
+    await().until(() -> survivor.status().getShards(0).getMayHaveLostData());
+    assertThat(cluster.leader(0).commands(0)).contains("stop dose");
+  }
+
+  @Test
   void aResumedLeaderCutsWhatHadNoReceiptThoughAFollowerIsDead() {
     haveAllHearOfAReceipt();
     TestNode leader = commitUnwitnessed("give dose");

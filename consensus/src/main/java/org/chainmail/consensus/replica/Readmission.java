@@ -324,9 +324,15 @@ final class Readmission {
         clearance.leadersFrom(receipted, found.position()).orElse(placement.getVotersList());
     return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
             && givers.stream()
-                .allMatch(node -> all.getOrDefault(node, EMPTY_DISK).getReceiptedThrough() > 0)
+                .allMatch(node -> knowsItsReceipts(all.getOrDefault(node, EMPTY_DISK), receipted))
         ? OptionalLong.of(receipted)
         : OptionalLong.empty();
+  }
+
+  /** A disk that lacks a receipted entry may be an old copy, whose note is of an earlier outage. */
+  private static boolean knowsItsReceipts(ProbeReply giver, long receipted) {
+    return giver.getReceiptedThrough() > 0
+        && (giver.getServing() || giver.getLast().getIndex() >= receipted);
   }
 
   private void dropAfter(long index, Set<String> holders) {

@@ -56,8 +56,8 @@ public final class Successions {
   }
 
   /**
-   * A succession is to leave it open for a while, but {@linkplain Connection#isMuted muted}, so that
-   * one end can still see that the other's process has run on.
+   * A succession is to leave it open for a while, but {@linkplain Connection#isMuted muted}, so
+   * that one end can still see that the other's process has run on.
    */
   public static void onlyMuteAtNext(Connection connection) {
     connection.channel().attr(TO_MUTE).set(connection);

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `OddReportsTest.aCancellationGoesByItsNumberWhereverItStands`, which failed first.
+
+**The fix made a bug,** which another check by a model found. If only ORCs had numbers, a lone cancellation took over the order before it, since it was compared only with the OBR. An order that has an ORC now takes a numbered second one only if they share a number. A cancellation also covers an OBR right after it that has another number but no status or results. Two more tests in `OddReportsTest` failed first.

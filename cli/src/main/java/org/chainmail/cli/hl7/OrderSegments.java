@@ -69,12 +69,10 @@ record OrderSegments(
       switch (segment.name()) {
         case "PV1" -> visit = Optional.of(segment);
         case "ORC" -> {
-          Optional<Fields> next = requestAtStartOf(segments.subList(i + 1, segments.size()));
+          List<Fields> rest = segments.subList(i + 1, segments.size());
+          Optional<Fields> next = requestAtStartOf(rest);
           // Some senders put an ORC after its OBR.
-          boolean isOfTheLast =
-              !orders.isEmpty()
-                  && !namesAnother(segment, orders.getLast().request.fields)
-                  && (orders.getLast().control.isEmpty() || cancels(segment));
+          boolean isOfTheLast = !orders.isEmpty() && orders.getLast().mayBeUnder(segment);
           if (next.filter(it -> !namesAnother(segment, it) || !(isOfTheLast || cancels(segment)))
               .isPresent()) {
             control = Optional.of(segment);
@@ -92,6 +90,10 @@ record OrderSegments(
                     List.of(),
                     List.of(),
                     List.of()));
+            // An OBR that says nothing of its own is there to name what is cancelled.
+            if (next.isPresent() && saysNothing(next.get(), rest)) {
+              control = Optional.of(segment);
+            }
           }
         }
         case "OBR" -> {
@@ -131,6 +133,29 @@ record OrderSegments(
     return orders;
   }
 
+  /** An order that has an ORC takes a second only if that cancels it, and by no other number. */
+  private boolean mayBeUnder(Fields laterControl) {
+    if (namesAnother(laterControl, request.fields)) {
+      return false;
+    }
+    return control.isEmpty()
+        || (cancels(laterControl)
+            && !namesAnother(laterControl, control.get())
+            && (!hasANumber(laterControl)
+                || sharesANumber(laterControl, control.get())
+                || sharesANumber(laterControl, request.fields)));
+  }
+
+  private static boolean saysNothing(Fields request, List<Fields> rest) {
+    return request.get(25).isEmpty()
+        && rest.stream()
+            .map(Fields::name)
+            .filter(List.of("OBR", "OBX", "ORC")::contains)
+            .skip(1)
+            .limit(1)
+            .noneMatch("OBX"::equals);
+  }
+
   private OrderSegments under(Fields laterControl) {
     return new OrderSegments(
         patient, visit, Optional.of(laterControl), request, results, specimens, earlier);
@@ -142,6 +167,12 @@ record OrderSegments(
 
   private static boolean hasANumber(Fields control) {
     return !control.get(2).isEmpty() || !control.get(3).isEmpty();
+  }
+
+  private static boolean sharesANumber(Fields control, Fields other) {
+    return Stream.of(3, 2)
+        .anyMatch(
+            field -> !control.get(field).isEmpty() && control.get(field).equals(other.get(field)));
   }
 
   /** By the filler's number, or else the placer's. */

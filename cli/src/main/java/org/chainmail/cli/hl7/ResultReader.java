@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class ResultReader {
   private static final Pattern AFTER_THE_READING =
       Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
   private static final String NOTE = "\n  Note: ";
-  private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*\\d");
+  private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*(\\d+(\\.\\d+)?)");
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
   private static final Set<String> PROSE = Set.of("TX", "FT");
@@ -73,6 +74,15 @@ final class ResultReader {
 
   static boolean isANumber(String reading) {
     return A_NUMBER.matcher(reading).find();
+  }
+
+  /** Whatever their flags and ranges. False unless both are numbers. */
+  static boolean numbersDiffer(String reading, String other) {
+    Matcher first = A_NUMBER.matcher(reading);
+    Matcher second = A_NUMBER.matcher(other);
+    return first.find()
+        && second.find()
+        && Double.parseDouble(first.group(1)) != Double.parseDouble(second.group(1));
   }
 
   /** Its notes, if its value is no number, and so may only point to them. */

@@ -49,7 +49,9 @@ final class Standing {
     /** It replaces some of several, and does not say which. */
     IS_ONE_OF_SEVERAL,
     /** Its status gives it no right to replace it, and yet it differs. */
-    CONTRADICTS
+    CONTRADICTS,
+    /** It would contradict it, if it is of the same thing. */
+    MAY_CONTRADICT
   }
 
   private record Kind(Order order, Subject subject) {
@@ -86,6 +88,7 @@ final class Standing {
   private final Set<Piece> inDoubt = new HashSet<>();
   private final Map<Piece, Piece> replacements = new HashMap<>();
   private final SetMultimap<Hash, Hash> bearsOn = HashMultimap.create();
+  private final ListMultimap<Hash, Entry> byMessage = ArrayListMultimap.create();
   private final List<Report> reports;
 
   /** Some words may be missing. They only tell a repeated value from another. */
@@ -96,6 +99,7 @@ final class Standing {
     values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
     List<Entry> entries = entries();
     entries.stream().filter(it -> it.result.critical()).forEach(it -> critical.add(it.piece));
+    entries.forEach(it -> byMessage.put(it.report.message(), it));
     weighEach(entries, this::replace);
     entries.stream().filter(Standing::onlyAnnounces).forEach(it -> overtake(it, entries));
     doubtWhatGaveWayToNothing();
@@ -216,16 +220,61 @@ final class Standing {
   }
 
   private void doubt(Entry later, ListMultimap<Bearing, Entry> found) {
+    List<Entry> named = new ArrayList<>(found.get(Bearing.CONTRADICTS));
     if (hasReplaced.contains(later.piece)) {
-      found.removeAll(Bearing.MAY_BE_MEANT);
+      named.addAll(found.get(Bearing.REPLACES));
     }
-    for (Entry earlier : found.values()) {
-      if (stands(earlier.piece)) {
-        inDoubt.add(earlier.piece);
-        inDoubt.add(later.piece);
-        bearsOn.put(later.report.id(), earlier.report.id());
-      }
-    }
+    found.forEach(
+        (bearing, earlier) -> {
+          if (stands(earlier.piece) && castsDoubt(later, bearing, earlier, named)) {
+            inDoubt.add(earlier.piece);
+            inDoubt.add(later.piece);
+            bearsOn.put(later.report.id(), earlier.report.id());
+          }
+        });
+  }
+
+  /** That it certainly names some results does not clear another, which may be a copy of them. */
+  private boolean castsDoubt(Entry later, Bearing bearing, Entry earlier, List<Entry> named) {
+    return switch (bearing) {
+      case MAY_BE_MEANT -> !hasReplaced.contains(later.piece) || !isApart(earlier, later, named);
+      case MAY_CONTRADICT ->
+          named.stream().anyMatch(it -> repeats(it, earlier)) && !isApart(earlier, later, named);
+      default -> true;
+    };
+  }
+
+  /** Only the laboratory can show that they are two things, as by listing them side by side. */
+  private boolean isApart(Entry earlier, Entry later, List<Entry> named) {
+    return named.stream().anyMatch(it -> areSideBySide(it, earlier))
+        || isAnotherSample(earlier, named)
+        || Stream.concat(named.stream(), Stream.of(later))
+            .anyMatch(it -> isListedBeside(it, Kind.of(earlier)));
+  }
+
+  /** It stood undisputed beside a final result that has another time and another number. */
+  private boolean isAnotherSample(Entry earlier, List<Entry> named) {
+    Names taken = earlier.result.subject().taken();
+    return earlier.result.stage() == Stage.FINAL
+        && !inDoubt.contains(earlier.piece)
+        && named.stream()
+            .filter(it -> it.result.stage() == Stage.FINAL)
+            .anyMatch(it -> it.result.subject().taken().with(taken) == DIFFERENT)
+        && named.stream()
+            .map(it -> values.getOrDefault(it.piece, ""))
+            .allMatch(it -> ResultReader.numbersDiffer(it, values.getOrDefault(earlier.piece, "")));
+  }
+
+  private boolean isListedBeside(Entry entry, Kind kind) {
+    return byMessage.get(entry.report.message()).stream()
+        .filter(it -> Kind.of(it).isOneWith(kind) && !Kind.of(it).isOneWith(Kind.of(entry)))
+        .anyMatch(it -> areSideBySide(it, entry));
+  }
+
+  /** Two orders of one message may each give the same result. */
+  private boolean areSideBySide(Entry one, Entry other) {
+    return one.report.id().equals(other.report.id())
+        || (one.report.message().equals(other.report.message()) && !repeats(one, other));
   }
 
   /** What replaced them has been withdrawn or erased, and so cannot be shown in their place. */
@@ -256,7 +305,10 @@ final class Standing {
     }
     boolean isCertain = order == SAME && subject == SAME;
     if (!mayReplace) {
-      return isCertain && differs(later, earlier) ? Bearing.CONTRADICTS : Bearing.NONE;
+      if (!differs(later, earlier)) {
+        return Bearing.NONE;
+      }
+      return isCertain ? Bearing.CONTRADICTS : Bearing.MAY_CONTRADICT;
     }
     if (!isCertain
         || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {

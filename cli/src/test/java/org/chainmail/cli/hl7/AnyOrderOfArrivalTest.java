@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,55 @@ class AnyOrderOfArrivalTest extends Laboratory {
       assertTrue(seed);
       assertThat(WARDS).map(this::valuesIn).as("seed %d", seed).isEqualTo(inOrder);
     }
+  }
+
+  @Test
+  void noOldValueStandsUnmarkedHoweverEachReportDescribesIt() throws Exception {
+    for (int seed = 0; seed < 600; seed++) {
+      Random random = new Random(seed);
+      List<String> reports = new ArrayList<>();
+      int value = 100;
+      for (String status : List.of("P", "A", "F", "F")) {
+        if (random.nextBoolean() || (reports.isEmpty() && status.equals("F"))) {
+          String own = status.equals("P") && random.nextBoolean() ? "P" : "F";
+          reports.add(report(reports.size(), status, describedAnyhow(value, own, random)));
+        }
+      }
+      boolean isWithdrawn = false;
+      for (int left = random.nextInt(1, 4); left > 0 && !isWithdrawn; left--) {
+        isWithdrawn = random.nextInt(4) == 0;
+        value += isWithdrawn ? 0 : random.nextInt(2);
+        reports.add(
+            report(
+                reports.size(),
+                random.nextBoolean() ? "C" : "F",
+                describedAnyhow(value, isWithdrawn ? "W" : "C", random)));
+      }
+      if (random.nextBoolean()) {
+        Collections.shuffle(reports, random);
+      }
+      chat = new PaperChat();
+
+      post(reports.toArray(String[]::new));
+
+      String last = isWithdrawn ? "WITHDRAWN" : "Potassium: " + value;
+      assertThat(standing()).as("seed %d", seed).contains(last);
+      assertThat(standing().replaceAll(".*\n" + Pattern.quote(Draft.IN_DOUBT), "").lines())
+          .as("seed %d:%n%s", seed, standing())
+          .filteredOn(it -> it.startsWith("Potassium"))
+          .allMatch(it -> it.contains(last));
+    }
+  }
+
+  /** One measurement, whose group, time and site come and go. */
+  private static String describedAnyhow(int value, String status, Random random) {
+    return "Potassium|%s|%d|||HH|||%s|||%s||||||%s"
+        .formatted(
+            random.nextInt(5) == 0 ? "1" : "",
+            value,
+            status,
+            List.of("", "202701080845", "202701080855").get(random.nextInt(3)),
+            random.nextInt(5) == 0 ? "Arm" : "");
   }
 
   private List<Written> write(Random random) {

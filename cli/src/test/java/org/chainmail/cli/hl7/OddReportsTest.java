@@ -51,6 +51,34 @@ class OddReportsTest extends Laboratory {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ORC|RE||B1", "ORC|RE|B1"})
+  void aLoneCancellationLeavesAnOrderThatOnlyItsOwnOrcNumbers(String control) throws Exception {
+    post(
+        report(1, "F", "K||6.1||||||F"),
+        headOf(2) + control + "\r" + HAEMOGLOBIN.replace("B1", "") + "ORC|OC||A1\r");
+
+    assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT, "HB: 52");
+    assertThat(standingIn("7N")).noneMatch(it -> it.contains("HB") && it.contains("CANCELLED"));
+  }
+
+  @Test
+  void aCancellationAlsoCoversAnEmptyRequestAfterIt() throws Exception {
+    post(report(1, "F", "K||6.1||||||F"), headOf(2) + "ORC|OC||A\rOBR|1||A1|UE\r");
+
+    assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT);
+  }
+
+  @Test
+  void aContradictionPutsEveryCopyOfTheValueInDoubt() throws Exception {
+    post(
+        report(1, "F", "K||6.4||||||F|||202701080845"),
+        report(2, "F", "K||6.4||||||F|||202701080855"),
+        report(3, "F", "K||4.1||||||F|||202701080855"));
+
+    assertThat(standing().replaceAll(".*\n" + Draft.IN_DOUBT, "")).doesNotContain("K: ");
+  }
+
   @Test
   void sensitivitiesAreHeadedOnlyWithAnOrganismOfTheirOwnCulture() throws Exception {
     String urine = "OBR|1||U1|UC\rOBX|1|ST|ORG^Organism|1|E. coli||||||F\r";

@@ -28,3 +28,13 @@ Two leads were mended with it. A reply in an untagged ward now names its questio
 The first has a test in `VersionsTest` that is expected to fail. No fix was attempted: the device cannot tell whether such a program read the title, so `KnownTitle` there would also refuse those that did.
 
 **Tests.** `RepeatsIT`, `VersionsTest`, `ConversationRoutesTest`.
+
+## A reply after a restore
+
+**Found by** an independent check by a model. A question about one patient was corrected to another, and the ward was restored. A reply by someone who had read only the first named the second.
+
+**Cause.** Only a correction in the reply's own part could count as unread.
+
+**Fix.** One in an earlier part is unread if the author missed anything there, and one in a later part if she says how far she has read. Test: `VersionsTest`.
+
+**Cost.** An author who read the correction but missed something else before the restore is refused too. She reads the rest, or names the patient.

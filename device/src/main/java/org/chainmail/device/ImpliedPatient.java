@@ -15,6 +15,7 @@ import org.chainmail.client.content.Place;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.sending.Repeats;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 
@@ -59,10 +60,18 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
   }
 
   private boolean isUnread(Message version, SendOptions sight) {
-    return !version.author().equals(parts.user())
-        && version.conversation().equals(history.summary().id())
-        && (version.index() > sight.seen().orElse(Long.MAX_VALUE)
-            || sight.skipped().contains(version.index()));
+    if (version.author().equals(parts.user())) {
+      return false;
+    }
+    List<ConversationId> ward = history.parts();
+    int partsAhead = ward.indexOf(version.conversation()) - ward.indexOf(history.summary().id());
+    if (partsAhead < 0) {
+      return sight.missedBeforeRestore(); // It does not say what was missed, so it may be this.
+    }
+    return partsAhead > 0
+        ? sight.seen().isPresent()
+        : version.index() > sight.seen().orElse(Long.MAX_VALUE)
+            || sight.skipped().contains(version.index());
   }
 
   /** A question that names nobody may have been asked under an earlier title. */

@@ -366,6 +366,43 @@ class VersionsTest extends RestorableWard {
     assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItGoIfSheMayHaveMissedThatBeforeARestore(boolean missed) {
+    post(nurse, Content.of("insulin?").about(ADA));
+    Message question = held(doctor, "insulin?");
+    post(nurse, Content.of("for Bo").about(new Patient("Bo Lind", "456")).correcting(question));
+    restoreAndGoOn();
+
+    post(
+        doctor,
+        partsOn(doctor).getLast(),
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, question)),
+        PATIENT.withMissedBeforeRestore(missed));
+
+    if (missed) {
+      assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
+    } else {
+      assertThat(held(nurse, "10 units").text().orElseThrow()).contains("Bo Lind");
+    }
+  }
+
+  @Test
+  void norIfWhatSheSawCountsInAPartBeforeTheChange() {
+    post(nurse, Content.of("insulin?").about(ADA));
+    Message question = held(doctor, "insulin?");
+    restoreAndGoOn();
+    post(nurse, Content.of("for Bo").about(new Patient("Bo Lind", "456")).correcting(question));
+
+    post(
+        doctor,
+        ward,
+        Content.of("10 units").citing(Citation.of(Citation.Kind.REPLY, question)),
+        PATIENT.withSeen(question.index()));
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
+  }
+
   @Test
   void theTitleThatAnAuthorKnowsIsNotMovedByARestoreOrAMessageThatNamesNobody() {
     tag(ADA);

@@ -38,3 +38,11 @@ The first has a test in `VersionsTest` that is expected to fail. No fix was atte
 **Fix.** One in an earlier part is unread if the author missed anything there, and one in a later part if she says how far she has read. Test: `VersionsTest`.
 
 **Cost.** An author who read the correction but missed something else before the restore is refused too. She reads the rest, or names the patient.
+
+## A tag that the device repeated
+
+**Found by** the same check. A restore lost a tag, and an admin's device repeated it by itself. Her next order named that patient, whom she had never seen.
+
+**Cause.** Any change of title that she had signed counted as known to her.
+
+**Fix.** One that is marked as a repeat does not (`RosterStep.isDecisionOf`). Below feature level 2 there is no such mark. Test: `TitleAfterRestoreTest`.

@@ -123,7 +123,7 @@ public final class Titles {
     if (view.rename().isPresent()) {
       for (RosterStep step : view.roster().steps().reversed()) {
         if (step.control() instanceof Control.Rename rename
-            && (step.index() <= seen || step.sender().equals(state.user()))) {
+            && (step.index() <= seen || step.isDecisionOf(state.user()))) {
           return opened(rename, state);
         }
       }

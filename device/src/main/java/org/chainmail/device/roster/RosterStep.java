@@ -93,6 +93,11 @@ public record RosterStep(
         : control.catchUp();
   }
 
+  /** False for one that the user's device repeated by itself after a restore. */
+  public boolean isDecisionOf(UserId user) {
+    return sender.equals(user) && follows().isEmpty();
+  }
+
   /** Whether it seats or removes the user. */
   public boolean names(UserId user) {
     return control instanceof Control.Members change

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
@@ -77,6 +80,32 @@ class TitleAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(summaryOn(sister, newestOn(sister)).title()).isEqualTo("Ward 8");
+  }
+
+  @Test
+  void anAdminDoesNotKnowOfAPatientWhoseTagHerDeviceRepeated() {
+    List<Long> backup = relay.backUp();
+    suspend(sister);
+    Optional<Patient> zed = Optional.of(new Patient("Zed", "9"));
+    doctor.run(it -> it.conversation(ward).tag(zed, it.newSendId(), SendWatcher.NONE));
+    settle();
+    switchOff(doctor);
+    suspend(nurse);
+    restore(backup);
+    wake(sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    wake(nurse);
+    world.runFor(Duration.ofMinutes(1));
+    ConversationId next = newestOn(sister);
+    assertThat(summaryOn(sister, next).title()).contains("Zed");
+
+    post(sister, next, Content.of("40 units"), PATIENT.withSeen(0));
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    Optional<String> known =
+        now(sister, it -> it.conversation(next).history().titleKnownFrom(Map.of(), Map.of()));
+    assertThat(known).isEmpty();
   }
 
   @Test

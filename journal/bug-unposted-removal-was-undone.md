@@ -19,6 +19,6 @@ The owner also keeps the receipt, and shows it only after a restore. At first it
 
 **Cost.** A batch that holds such a change takes a second round trip to the witnesses and their sync, and later output waits behind it.
 
-**Left.** Orders to erase and foundings still go only by devices. A change is called done, as before, once its device has read it back.
+**Left.** Foundings still go only by devices, as did [orders to erase](bug-honest-erasure-was-a-broken-link.md). A change is called done, as before, once its device has read it back.
 
 **Tests.** `UnpostedChangesTest` and two cases of `UnwitnessedLeaderTest`. The simulation has no lodgements, so its test of this was dropped.

@@ -67,7 +67,6 @@ A closed chain can be lengthened at any time by its relay and a former admin. He
 | An addition or title whose author was then dismissed | If an admin's device and a witness did, [it now repeats it](bug-change-is-lost-with-its-author.md). A plain member's word would let her and the author add a reader | The witnesses sign that they have kept a change, and its holder hands that back |
 | A removal that rolled-back witnesses forgot | Only its author | The same |
 | A former admin's removal or erasure, with a witness under a week old | Nobody that is left | The same. An entry without that signature is then void, whatever the witness's age |
-| An honest erasure that no witness heard of | Only its author | The shard obeys no order that a witness has not signed |
 
 ## The rest
 

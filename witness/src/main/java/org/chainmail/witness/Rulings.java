@@ -24,12 +24,12 @@ record Rulings(Records facts) {
     Ruling added = Ruling.provedBy(proof, subject);
     List<RosterProof> kept = new ArrayList<>(of(subject));
     List<Ruling> held = kept.stream().map(each -> Ruling.provedBy(each, subject)).toList();
-    if (held.stream().anyMatch(each -> each.covers(added) && !added.completes(each))
+    if (held.stream().anyMatch(added::isNeedlessBeside)
         || held.stream().filter(each -> added.isLike(each) && !added.covers(each)).count()
             >= PostLimits.SUCCESSORS) {
       return false;
     }
-    kept.removeIf(each -> added.covers(Ruling.provedBy(each, subject)));
+    kept.removeIf(each -> added.displaces(Ruling.provedBy(each, subject)));
     kept.add(proof);
     facts.write(
         Changes.of(

@@ -143,7 +143,7 @@ public final class WitnessService implements Gate, AutoCloseable {
   }
 
   /** Any thread may call it. */
-  CompletableFuture<Stored> giveToOwners(LastingChange change) {
+  public CompletableFuture<Stored> giveToOwners(LastingChange change) {
     CompletableFuture<Stored> stored = new CompletableFuture<>();
     threads.sockets.execute(() -> rounds.routes().give(change, stored::complete));
     return stored;

@@ -241,8 +241,8 @@ final class Examiner {
     List<Ruling> merged = new ArrayList<>();
     for (Dossier dossier : dossiers) {
       for (Ruling ruling : rulingsIn(conversation, dossier)) {
-        if (merged.stream().noneMatch(each -> each.covers(ruling) && !ruling.completes(each))) {
-          merged.removeIf(ruling::covers);
+        if (merged.stream().noneMatch(ruling::isNeedlessBeside)) {
+          merged.removeIf(ruling::displaces);
           merged.add(ruling);
         }
       }

@@ -12,7 +12,7 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
- * A saved removal, demotion, legal hold or lifting of one, as a relay node lodges it with the
+ * A saved removal, demotion, legal hold, lifting of one or order to erase, as a relay node lodges it with the
  * witnesses before it gives the receipt. It needs level 3.
  */
 public record LastingChange(ConversationId conversation, RosterProof proof) {
@@ -27,7 +27,7 @@ public record LastingChange(ConversationId conversation, RosterProof proof) {
           Control.of(entry) instanceof Control.Members change
               && !(change.removed().isEmpty()
                   && new RosterChange(entry, Head.NONE, change).demoted().isEmpty());
-      case HOLD -> Ruling.subjectOf(entry).isPresent();
+      case HOLD, ERASE -> Ruling.subjectOf(entry).isPresent();
       default -> false;
     };
   }

@@ -71,8 +71,22 @@ public record Ruling(
         : LateErasure.Grounds.decode(proof.getGrounds().toByteArray());
   }
 
+  /** Whether it adds nothing to one that is kept. */
+  public boolean isNeedlessBeside(Ruling kept) {
+    return kept.displaces(this) && !completes(kept);
+  }
+
+  /** A lodged order has no grounds, so a restored shard may obey only a shorter one that has. */
+  public boolean displaces(Ruling other) {
+    return covers(other) && (hasGrounds() || !other.hasGrounds());
+  }
+
+  private boolean hasGrounds() {
+    return !grounds.appointments().isEmpty() || grounds.release().isPresent();
+  }
+
   /** A device that joined late may have given the witness the same order with less. */
-  public boolean completes(Ruling other) {
+  private boolean completes(Ruling other) {
     return head().equals(other.head()) && grounds.encode().length > other.grounds.encode().length;
   }
 
@@ -102,7 +116,7 @@ public record Ruling(
     return kind() == other.kind() && isByHand() == other.isByHand();
   }
 
-  /** Whether it makes the other needless. */
+  /** Whether it rules all that the other does. */
   public boolean covers(Ruling other) {
     return kind() == other.kind()
         && switch (Control.of(entry)) {

@@ -78,8 +78,8 @@ class UndatedEntriesTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the alarms over an honest relay")
-  void hisHonestOrderRaisesNoneThoughNoWitnessHeardOfIt() {
+  void hisHonestOrderRaisesNoneThoughOnlyTheLeaderToldAWitness() {
+    relay.lodgeWith(site.witnesses().getFirst());
     send(sister, "evidence");
     lose(new Control.Erase(held(sister, "evidence").index() + 1), Witnesses.WERE_CUT_OFF);
 
@@ -87,9 +87,40 @@ class UndatedEntriesTest extends DisasterWard {
     tablet.machine().shiftClock(Duration.ofDays(8).toMillis());
     world.runFor(Duration.ofMinutes(1));
 
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
     assertThat(summaryOn(tablet, ward).status().alarms())
         .as("the alarms over an honest relay")
         .isEmpty();
+  }
+
+  @Test
+  void anOrderThatOnlyTheLeaderLodgedDoesNotDisplaceOneWithItsGrounds() {
+    relay.lodgeWith(site.witnesses().getFirst());
+    send(sister, "first");
+    send(sister, "second");
+    long first = held(sister, "first").index();
+    long second = held(sister, "second").index();
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(doctor.user(), false))));
+    List<Long> backup = relay.backUp();
+    switchOff(nurse);
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(doctor.user(), true))));
+    switchOff(sister);
+    change(doctor, new Control.Erase(first + 1));
+    site.witnesses().forEach(it -> doctor.machine().cutWayTo(it.machine()));
+    change(doctor, new Control.Erase(second + 1));
+    switchOff(doctor);
+    restore(backup);
+
+    nurse.start();
+    send(nurse, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    SimulatedDevice tablet = enrol("nurse");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(tablet).getFirst().legibility()).isEqualTo(Message.Legibility.ERASED);
+    assertThat(summaryOn(tablet, ward).status().alarms()).isEmpty();
   }
 
   @Test

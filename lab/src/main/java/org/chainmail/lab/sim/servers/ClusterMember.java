@@ -52,6 +52,10 @@ final class ClusterMember implements Cluster {
     links.start();
   }
 
+  Optional<SimulatedWitness> panel() {
+    return relay.panel();
+  }
+
   /** The operator has added shards. */
   void onGrown() {
     openReplicas();

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim.servers;
 
+import org.chainmail.frames.heads.LastingChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -167,6 +168,7 @@ final class LogReplica implements Replica {
             () -> {
               if (next > machine.appliedPosition()) {
                 machine.apply(next, ByteBuffer.wrap(command));
+                lodgeChangesOf(command);
               }
             });
       }
@@ -174,6 +176,14 @@ final class LogReplica implements Replica {
       if (dice.oneIn(200)) {
         onApplier(() -> machine.saveSnapshot(snapshot));
       }
+    }
+  }
+
+  private void lodgeChangesOf(byte[] command) throws IOException {
+    if (leads() && node.panel().isPresent()) {
+      machine.lastingChangesOf(ByteBuffer.wrap(command)).stream()
+          .map(LastingChange::decode)
+          .forEach(node.panel().get()::lodge);
     }
   }
 

@@ -25,6 +25,7 @@ public final class SimulatedRelay {
   private List<HostAndPort> witnesses = List.of();
   private final List<ShardLog> logs;
   private Optional<SimulatedBucket> bucket = Optional.empty();
+  private Optional<SimulatedWitness> panel = Optional.empty();
   private final SimulatedTenants tenants = new SimulatedTenants();
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -131,6 +132,15 @@ public final class SimulatedRelay {
   private void add(String name, Signer signer, boolean takesDevices, boolean stores) {
     Machine machine = new Machine(authority.machine().world(), name, Machine.Uplink.DATA_CENTRE);
     nodes.add(new SimulatedNode(this, machine, signer, takesDevices, stores));
+  }
+
+  /** From now on leaders give it what real ones lodge, though no receipt waits for that. */
+  public void lodgeWith(SimulatedWitness witness) {
+    panel = Optional.of(witness);
+  }
+
+  Optional<SimulatedWitness> panel() {
+    return panel;
   }
 
   public List<SimulatedNode> nodes() {

@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import org.chainmail.frames.heads.LastingChange;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -51,6 +53,7 @@ public final class SimulatedWitness implements Program {
   private final SimulatedAuthority.Mirror mirror;
   private List<HostAndPort> configured = List.of();
   private String zone = "";
+  private Consumer<LastingChange> owners = _ -> {};
   private Supplier<Optional<String>> readiness = () -> Optional.of("it has never run");
 
   SimulatedWitness(SimulatedAuthority authority, Network network, String name) {
@@ -128,6 +131,12 @@ public final class SimulatedWitness implements Program {
         process, peer -> (SimulatedThread) service.loopsFor(peer).orElseThrow(), service);
     service.start();
     readiness = service::whyNotReady;
+    owners = change -> { var _ = service.giveToOwners(change); };
+  }
+
+  /** Unlike a real one, it tries the owners once, and keeps nothing for later. */
+  public void lodge(LastingChange change) {
+    owners.accept(change);
   }
 
   private static Database openDatabase(Databases disk, Path data) {

@@ -114,7 +114,7 @@ final class ResumeCommand extends ClusterCommands.Change {
     return waiting;
   }
 
-  private static List<RestoreNotice> notices(AuthorityClient authority) throws IOException {
+  static List<RestoreNotice> notices(AuthorityClient authority) throws IOException {
     return authority.decrees().getRestoreNoticesList().stream()
         .map(encoded -> RestoreNotice.decode(encoded.toByteArray()))
         .toList();

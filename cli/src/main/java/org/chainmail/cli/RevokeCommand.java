@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // Picocli sets the required fields.
 final class RevokeCommand extends AuthorityAction {
   private static final Pattern WHOLE_ID = Pattern.compile("\\p{XDigit}{64}");
+  private static final Duration RECENT = Duration.ofDays(7);
 
   @Parameters(paramLabel = "NAME", description = "The user or server.")
   UserId name;
@@ -74,7 +76,20 @@ final class RevokeCommand extends AuthorityAction {
         before.filter(PersonRecord::getLeft).isEmpty()
             ? "They drop out of their wards. One that has no other admin gets its longest-serving member."
             : name + " had already left" + (hadCertificates ? "." : ", and never had a device."));
+    if (!revoked.isEmpty()) {
+      cautionAfterARestore(authority);
+    }
     return Exit.DONE;
+  }
+
+  /** Only the operator knows whether it is a repeat, and a revocation must not wait to ask. */
+  private void cautionAfterARestore(AuthorityClient authority) throws IOException {
+    long sinceMillis = System.currentTimeMillis() - RECENT.toMillis();
+    if (!repeated
+        && ResumeCommand.notices(authority).stream().anyMatch(it -> it.atMillis() > sinceMillis)) {
+      tell(
+          "This counts only from now. If it repeats a revocation that the recent restore lost, what was written in between counts as good, so have that checked. Repeat any others with --repeated.");
+    }
   }
 
   private Revoke.Builder order() {
@@ -88,6 +103,7 @@ final class RevokeCommand extends AuthorityAction {
         && known.stream().noneMatch(it -> it.toString().regionMatches(true, 0, id, 0, 8))) {
       authority.revoke(name, order().setUnlisted(ByteString.fromHex(id)));
       tell("Revoked, although the directory listed no such certificate of " + name + ".");
+      cautionAfterARestore(authority);
       return;
     }
     Hash chosen = Ids.only(known, it -> it, id, "chainmail authority list " + name);
@@ -96,6 +112,8 @@ final class RevokeCommand extends AuthorityAction {
     revoked.forEach(certificate -> show("revoked ", certificate));
     if (revoked.isEmpty()) {
       tell("It was revoked already.");
+    } else {
+      cautionAfterARestore(authority);
     }
   }
 }

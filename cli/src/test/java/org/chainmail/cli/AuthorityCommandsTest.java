@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -253,6 +254,23 @@ class AuthorityCommandsTest extends OperatorTest {
     operate(Exit.DONE, "revoke", "ben", "--repeated", "--leaver");
 
     assertThat(List.of(listed, leavers, unlisted)).allMatch(authority.directory()::wasHandedBack);
+  }
+
+  @Test
+  void aPlainRevocationSoonAfterARestoreTakesEffectAndSaysThatItCountsOnlyFromNow() throws IOException {
+    Hash before = enrol(operate(Exit.DONE, "invite", "ada")).id();
+    Hash plain = enrol(operate(Exit.DONE, "invite", "ben")).id();
+    Hash marked = enrol(operate(Exit.DONE, "invite", "cleo")).id();
+    operate(Exit.DONE, "revoke", "ada", "--certificate", before.toString());
+    assertThat(told).doesNotContain("only from now");
+    authority.announceRestore(Map.of(0, 1));
+
+    operate(Exit.DONE, "revoke", "ben", "--certificate", plain.toString());
+
+    assertThat(told).contains("only from now");
+    assertThat(authority.directory().isRevoked(plain)).isTrue();
+    operate(Exit.DONE, "revoke", "cleo", "--repeated", "--certificate", marked.toString());
+    assertThat(told).doesNotContain("only from now");
   }
 
   @Test

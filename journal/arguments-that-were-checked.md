@@ -7,11 +7,9 @@ Models that had not written them tried to refute the arguments that a known issu
 
 | Issue | What was overlooked |
 |---|---|
-| [An honest erasure that no witness heard of](what-needs-a-new-format.md#what-only-a-witnesss-date-could-settle) | The leader holds it in time, and already [lodges removals and holds](bug-unposted-removal-was-undone.md) before their receipts. Lodge orders to erase too: add them to `LastingChange.isMadeBy`, and send them to `keepRuling` in `PartitionOwner.onLodged`. `SizesAtRestore` counts the receipts that this sets aside. The simulation has no lodgements, so cannot show it |
-| [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late |
-| An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold |
-| [A founder leaves out the order of service](bug-new-restore-forgets-seniority.md) | The new shard knows the level and reads each founding (`SuccessorClaims`). At level 3, devices can always state the order, and the leader turn away a new founding under a notice that does not. Members already reject a false order. It would then take a lying relay too |
-| [A revocation that is repeated without `--repeated`](bug-new-restored-authority-repeats-and-returns.md) | The authority cannot know that its disk went back, but it does sign the restore's notice. For some days after one, `revoke` can refuse an older certificate until the operator says whether it is a repeat. That disowns nothing honest. A false answer, or a repeat before the notice, remains |
+| [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late. Not built: it would break the promise that no node serves a body once its erasure is saved |
+| An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold. Not built, for the same reason |
+| [A revocation that is repeated without `--repeated`](bug-new-restored-authority-repeats-and-returns.md) | The authority cannot know that its disk went back, but it does sign the restore's notice. For some days after one, `revoke` can refuse an older certificate until the operator says whether it is a repeat. That disowns nothing honest. A false answer, or a repeat before the notice, remains. Not built, since no revocation may wait. The command only warns |
 | [A resumed node whose links outlived the rollback](bug-link-outlived-a-resumed-node.md) | Witnesses need not pass on each word. Such a link was silent throughout, and nodes ping ten times a second. So a witness can tell every word to any link that has been silent, before its next answer, in the frame that exists |
 
 ## Declined for its cost
@@ -74,3 +72,5 @@ Models that had not written them tried to refute the arguments that a known issu
 |---|---|
 | [A namesake who is invited by login](bug-new-staff-numbers-half-used.md) | `invite` refuses a known login without its staff number or the operator's word |
 | [A suspended tab](bug-013-suspended-tab.md) | A hidden tab closes its store while idle. What is left, a tab that is stopped in mid-step, needs another store |
+| [An honest erasure that no witness heard of](bug-honest-erasure-was-a-broken-link.md) | The leader lodges orders to erase |
+| [A founder leaves out the order of service](bug-new-restore-forgets-seniority.md) | At level 3 the leader turns such a founding away |

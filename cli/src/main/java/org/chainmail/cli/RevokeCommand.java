@@ -1,8 +1,8 @@
 package org.chainmail.cli;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;

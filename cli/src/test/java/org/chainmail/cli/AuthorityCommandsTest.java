@@ -5,13 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
@@ -257,7 +257,8 @@ class AuthorityCommandsTest extends OperatorTest {
   }
 
   @Test
-  void aPlainRevocationSoonAfterARestoreTakesEffectAndSaysThatItCountsOnlyFromNow() throws IOException {
+  void aPlainRevocationSoonAfterARestoreTakesEffectAndSaysThatItCountsOnlyFromNow()
+      throws IOException {
     Hash before = enrol(operate(Exit.DONE, "invite", "ada")).id();
     Hash plain = enrol(operate(Exit.DONE, "invite", "ben")).id();
     Hash marked = enrol(operate(Exit.DONE, "invite", "cleo")).id();

@@ -220,6 +220,11 @@ public sealed interface Control {
           : List.of();
     }
 
+    /** From level 3 no shard takes such a one, whose heir would be chosen by login. */
+    public boolean omitsSeniority() {
+      return notice().isPresent() && seniority().isEmpty();
+    }
+
     /** The records keeper, if seated from the start. */
     public Optional<UserId> guest() {
       return members.stream()

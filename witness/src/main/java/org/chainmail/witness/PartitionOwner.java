@@ -366,7 +366,8 @@ final class PartitionOwner {
       throw new MalformedException("a lodged change has no receipt of a relay node");
     }
     boolean news;
-    if (Entry.decode(id, proof.getEntry().getEntry().toByteArray()).header().kind() != Kind.MEMBERS) {
+    if (Entry.decode(id, proof.getEntry().getEntry().toByteArray()).header().kind()
+        != Kind.MEMBERS) {
       news = keepRuling(id, proof);
     } else {
       Report report = Report.newBuilder().addRoster(proof.getEntry()).build();

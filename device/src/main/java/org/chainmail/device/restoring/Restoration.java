@@ -377,7 +377,7 @@ public final class Restoration implements ActiveConversation.Restorer {
             revocations.level().isAtLeast(Level.TWO)
                 ? SuccessorSeats.bySeniority(byLogin, view.head().index(), view)
                 : byLogin);
-    boolean bySeniority = !seats.equals(byLogin);
+    boolean bySeniority = revocations.level().isAtLeast(Level.THREE) || !seats.equals(byLogin);
     // A hold must not have to wait until somebody else writes.
     boolean asGuest = view.access().charter().guest().equals(Optional.of(state.user()));
     if (asGuest) {

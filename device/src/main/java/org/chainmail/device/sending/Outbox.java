@@ -288,7 +288,7 @@ public final class Outbox {
       busy = true;
       return;
     }
-    if (isFrozen() && founding.hasLostToRival()) {
+    if (isFrozen() && (founding.isOutdated() || founding.hasLostToRival())) {
       return;
     }
     if (flight == null || mustReview || !isStillWanted(flight.run)) {

@@ -12,8 +12,8 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
- * A saved removal, demotion, legal hold, lifting of one or order to erase, as a relay node lodges it with the
- * witnesses before it gives the receipt. It needs level 3.
+ * A saved removal, demotion, legal hold, lifting of one or order to erase, as a relay node lodges
+ * it with the witnesses before it gives the receipt. It needs level 3.
  */
 public record LastingChange(ConversationId conversation, RosterProof proof) {
   public static final int MOST_BYTES = 2 * Limits.BODY_BYTES;

@@ -586,7 +586,12 @@ class RestoreTest {
       eventually(() -> summary(eve, ward).restore().isPresent());
       Control.Predecessor cited =
           new Control.Predecessor(
-              ward.id(), summary(eve, ward).head(), Hash.ZERO, summary(eve, ward).restore());
+              ward.id(),
+              summary(eve, ward).head(),
+              Hash.ZERO,
+              summary(eve, ward).restore(),
+              Control.Predecessor.Terms.NONE,
+              true);
       List<Control.Seat> seats =
           List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false))
               .subList(0, seatsAdmin ? 2 : 1);

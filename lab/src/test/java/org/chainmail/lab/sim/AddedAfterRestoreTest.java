@@ -518,7 +518,14 @@ class AddedAfterRestoreTest extends DisasterWard {
         new NewConversation(
             "Ward 7",
             List.of(new Control.Seat(stranger.user(), true)),
-            Optional.of(new Control.Predecessor(ward, old.head(), Hash.ZERO, old.restore())));
+            Optional.of(
+                new Control.Predecessor(
+                    ward,
+                    old.head(),
+                    Hash.ZERO,
+                    old.restore(),
+                    Control.Predecessor.Terms.NONE,
+                    true)));
     stranger.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
     settle();
     Control seating =

@@ -99,7 +99,8 @@ class HoldsAfterRestoreTest extends DisasterWard {
                     old.head(),
                     Hash.ZERO,
                     old.restore(),
-                    Control.Predecessor.Terms.REPLACING)));
+                    Control.Predecessor.Terms.REPLACING,
+                    true)));
     Set<ConversationId> before = Set.copyOf(doctor.recorder().heardOf());
     doctor.run(it -> it.found(hers, it.newSendId(), noted()));
     settle();

@@ -13,7 +13,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -240,7 +239,9 @@ class RulingAfterRestoreTest extends DisasterWard {
         new NewConversation(
             "Ward 7",
             how == Spoiling.HERSELF_ALONE ? seats.subList(0, 1) : seats,
-            Optional.of(new Control.Predecessor(ward, cited, Hash.ZERO, old.restore())));
+            Optional.of(
+                new Control.Predecessor(
+                    ward, cited, Hash.ZERO, old.restore(), Control.Predecessor.Terms.NONE, true)));
     nurse.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
     settle();
 
@@ -259,7 +260,6 @@ class RulingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "who inherits")
   void norByLeavingTheOrderOut() {
     assertThatAFounderWhoListsHerselfFirstIsNoHeir(false);
   }

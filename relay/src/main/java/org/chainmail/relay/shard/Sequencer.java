@@ -30,7 +30,9 @@ import org.chainmail.consensus.machine.Replica;
 import org.chainmail.frames.Failures;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Level;
@@ -344,6 +346,9 @@ final class Sequencer {
               "the relay may have lost saved entries here; it can go on in a successor"));
     } else if (SuccessorClaims.comesTooLate(store, run.entries().getFirst())) {
       run.reject(Failures.of(Failure.Reason.FROZEN, "that conversation has a successor already"));
+    } else if (omitsSeniority(run.entries().getFirst())) {
+      run.reject(
+          Failures.of(Failure.Reason.FROZEN, "a successor must list its members by seniority"));
     } else if (rival.isPresent()) {
       Failure late = Failures.of(Failure.Reason.FOUNDED_ALREADY, "they have a conversation");
       run.reject(late.toBuilder().setFirst(Protos.bytes(rival.get())).build());
@@ -369,6 +374,14 @@ final class Sequencer {
       chain.onRun(run, scheduler.nanoTime());
       review(chain);
     }
+  }
+
+  /** Members check an order that is given, but cannot tell whether one was due. */
+  private boolean omitsSeniority(Entry entry) {
+    return entry.header().kind() == Kind.FOUND
+        && activeLevel.get().isAtLeast(Level.THREE)
+        && Control.of(entry) instanceof Control.Found found
+        && found.omitsSeniority();
   }
 
   /** An older device would take it for tampering. An honest one that heard first tries again. */

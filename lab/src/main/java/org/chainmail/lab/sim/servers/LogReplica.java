@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim.servers;
 
-import org.chainmail.frames.heads.LastingChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.lab.sim.world.World;

@@ -4,8 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.buffer.ByteBuf;
-import org.chainmail.frames.heads.LastingChange;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -13,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.heads.LastingChange;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
@@ -131,7 +131,10 @@ public final class SimulatedWitness implements Program {
         process, peer -> (SimulatedThread) service.loopsFor(peer).orElseThrow(), service);
     service.start();
     readiness = service::whyNotReady;
-    owners = change -> { var _ = service.giveToOwners(change); };
+    owners =
+        change -> {
+          var _ = service.giveToOwners(change);
+        };
   }
 
   /** Unlike a real one, it tries the owners once, and keeps nothing for later. */

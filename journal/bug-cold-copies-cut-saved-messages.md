@@ -8,7 +8,7 @@
 
 **Fix.** A restarted replica's note counts only if its log reaches the last entry that is known to have had a receipt (`Readmission`). Otherwise nothing is cut.
 
-**Test.** `UnwitnessedLeaderTest.norDoesASurvivorOnTheWordOfOldCopiesThatNoteAnEarlierOutage`. It was not run without the fix, and the check's script was not run again.
+**Test.** `UnwitnessedLeaderTest.norDoesASurvivorOnTheWordOfOldCopiesThatNoteAnEarlierOutage`. It was not run without the fix. The check's script passed in its one rerun.
 
 **Cost.** If a replica that lagged restarts too, an entry that had no receipt can stay in the closed shard.
 

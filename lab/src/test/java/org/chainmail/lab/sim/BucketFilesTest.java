@@ -243,6 +243,32 @@ class BucketFilesTest {
   }
 
   @Test
+  @KnownIssue(failsAt = "the correction's file")
+  void itKeepsItThoughItComesBackAfterAnOrderFromTheSuccessor() {
+    Ward it = Ward.withBucket();
+    SimulatedDevice phone = it.enrol("doctor"); // It has no copy of the file to hand back.
+    Attachment scan = it.sendScan();
+    Message first = it.messagesOn(phone, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
+    it.post(phone, Content.of("the LEFT hip").correcting(first));
+    Ward.switchOff(phone);
+    it.restore(backup);
+    Stream.of(it.sister, it.nurse).forEach(SimulatedDevice::start);
+    it.settle();
+    it.post(it.sister, Content.of("we go on"));
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
+        .isInstanceOf(Outcome.Saved.class);
+    it.settle();
+
+    phone.start();
+    it.outlastTheBackups();
+
+    assertThat(it.wordsOn(it.nurse)).anyMatch(words -> words.contains("the LEFT hip"));
+    assertThat(it.tryDownload(scan)).as("the correction's file").isEqualTo(SCAN);
+  }
+
+  @Test
   @KnownIssue(failsAt = "what is left of the erased file")
   void anErasedFileLeavesABucketThatIsOverItsQuota() {
     Ward it = Ward.withBucket();

@@ -46,3 +46,15 @@ The first has a test in `VersionsTest` that is expected to fail. No fix was atte
 **Cause.** Any change of title that she had signed counted as known to her.
 
 **Fix.** One that is marked as a repeat does not (`RosterStep.isDecisionOf`). Below feature level 2 there is no such mark. Test: `TitleAfterRestoreTest`.
+
+## A rename counted as having read the tag that it kept
+
+**Found by** an independent check by a model, of the fixes above.
+
+**How it showed.** Ben had read of Ann. Ada tagged Zed. Ben renamed the ward, which printed only "saved", and his next order was saved under Zed.
+
+**Cause.** Any change of title by the user counted as knowing its patient. But `rename` keeps the patient that the device holds.
+
+**Fix.** It counts only if it changed the patient (`Titles.isOwnTag`). `TitleAfterRestoreTest.norOfOneWhomHerRenameKept` fails without that.
+
+**Cost.** Someone who tags the patient who is already there, unread, is refused once, since that entry looks like a rename.

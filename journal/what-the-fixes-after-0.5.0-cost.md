@@ -16,6 +16,13 @@ The median rose by 0.2 to 0.6 ms in each pair. The p99 is within the old range.
 
 It was slower in each pair: by 0.3 to 0.5 ms at the median, and 0.1 to 1.9 ms at p99.
 
+| Commit | Delivery p50, ms | p99, ms |
+|---|---|---|
+| 4290f3d3 again | 29.34, 28.99, 28.93 | 55.68, 53.06, 53.92 |
+| 65e88009: also witnesses that prove that they ran on, and the patient whom an author was told of | 30.22, 29.58, 29.20 | 53.66, 51.17, 53.70 |
+
+The median was 0.3 to 0.9 ms slower in each pair, and the p99 no slower.
+
 `incident.json` at a tenth ran in the same way, also with no violation and nothing unfinished.
 
 | Commit | Delivery p50, ms | p99, ms |
@@ -35,5 +42,8 @@ Later, each run was `incident.json` and then `hot-churn.json`, both at a tenth. 
 The incident's figures overlap. Churn was slower in each pair: by 2 to 5 ms at the median, and 4 to 27 ms at p99.
 
 An earlier run of the incident, at 0.03 beside a whole suite of tests, had its generator 10 s late. It lost nothing, but left 46 changes of members and 184 sends unfinished, and was not followed to its end.
+
+Two larger runs on f04a1c79 were spoiled, since their machine was at a load of 140 to 240 and the generator ran one to one and a half minutes late. Both were at a twentieth: `shift-change.json` with three sites and one cut off, and `short-shift.json` as browsers.
+Neither lost, doubled or moved a saved message. But they left 65 and 82 changes of members unfinished, and 194 and 4 deliveries missing on devices that "thought themselves up to date". They were not followed to their ends, so they show nothing about waits.
 
 Browsers, buckets, calls and HL7 were not timed.

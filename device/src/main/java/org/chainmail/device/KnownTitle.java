@@ -41,7 +41,7 @@ record KnownTitle(
           continue;
         }
         Optional<String> title = Titles.opened(rename, part.state);
-        if (step.isDecisionOf(parts.user()) || read.apply(id).contains(step.index())) {
+        if (Titles.isOwnTag(step, part.state) || read.apply(id).contains(step.index())) {
           return title;
         }
         List<Message> under = messagesIn(left.minus(left.through(step.index())), part);

@@ -2,6 +2,7 @@ package org.chainmail.device.keys;
 
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Keyring;
@@ -123,12 +124,27 @@ public final class Titles {
     if (view.rename().isPresent()) {
       for (RosterStep step : view.roster().steps().reversed()) {
         if (step.control() instanceof Control.Rename rename
-            && (step.index() <= seen || step.isDecisionOf(state.user()))) {
+            && (step.index() <= seen || isOwnTag(step, state))) {
           return opened(rename, state);
         }
       }
     }
     return atFounding(state);
+  }
+
+  /** Whether the user chose a patient there. A mere rename keeps one whom she may not know of. */
+  public static boolean isOwnTag(RosterStep step, ConversationState state) {
+    if (!step.isDecisionOf(state.user()) || !(step.control() instanceof Control.Rename own)) {
+      return false;
+    }
+    Optional<String> before = atFounding(state);
+    for (RosterStep earlier : state.view().roster().steps().reversed()) {
+      if (earlier.index() < step.index() && earlier.control() instanceof Control.Rename rename) {
+        before = opened(rename, state);
+        break;
+      }
+    }
+    return !opened(own, state).flatMap(Patient::inTitle).equals(before.flatMap(Patient::inTitle));
   }
 
   public static Optional<String> opened(Control.Rename rename, ConversationState state) {

@@ -109,6 +109,27 @@ class TitleAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void norOfOneWhomHerRenameKept() {
+    Optional<Patient> ann = Optional.of(new Patient("Ann", "1"));
+    sister.run(it -> it.conversation(ward).tag(ann, it.newSendId(), SendWatcher.NONE));
+    settle();
+    long seen = sister.view(ward).orElseThrow().head().index();
+    Optional<Patient> zed = Optional.of(new Patient("Zed", "9"));
+    doctor.run(it -> it.conversation(ward).tag(zed, it.newSendId(), SendWatcher.NONE));
+    settle();
+    sister.run(it -> it.conversation(ward).rename("Bay 4", it.newSendId(), SendWatcher.NONE));
+    settle();
+    assertThat(summaryOn(sister, ward).title()).contains("Bay 4", "Zed");
+
+    post(sister, ward, Content.of("40 units"), PATIENT.withSeen(seen));
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    Optional<String> known =
+        now(sister, it -> it.conversation(ward).history().titleKnownFrom(Map.of(), Map.of()));
+    assertThat(known.flatMap(Patient::inTitle)).isEqualTo(ann);
+  }
+
+  @Test
   void itDoesNotUndoALaterOne() {
     goOnWithoutTheRename();
     rename(sister, "Ward 9");

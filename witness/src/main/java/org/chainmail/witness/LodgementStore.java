@@ -146,7 +146,7 @@ final class LodgementStore {
         }
       }
 
-      /** The node may have been resumed, from before words that others lodged meanwhile. */
+      // The node may have been resumed, from before words that others lodged meanwhile.
       private boolean endsASilence() {
         long before = heardNanos;
         heardNanos = ticker.read();

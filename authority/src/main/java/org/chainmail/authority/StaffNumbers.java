@@ -21,7 +21,7 @@ public final class StaffNumbers {
         || ROUNDED.matcher(cell).matches();
   }
 
-  static boolean same(String one, String other) {
+  public static boolean same(String one, String other) {
     return key(one).equals(key(other));
   }
 

@@ -70,10 +70,13 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
           Objects.requireNonNullElse(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
       Set<Change> changes = changes(before, person);
+      Order.Builder order = person.toOrder();
       if (possibleNamesakes.contains(person.user()) && changes.remove(Change.INVITED_AGAIN)) {
         uninvited.add(person.user());
+        // The next sync would take this number as proof of who it is.
+        changes.remove(Change.NUMBERED);
+        order.clearStaffNumber();
       }
-      Order.Builder order = person.toOrder();
       if (!Collections.disjoint(
           changes, Set.of(Change.JOINS, Change.RETURNS, Change.INVITED_AGAIN))) {
         order.setInvitationMs(invitations.toMillis());

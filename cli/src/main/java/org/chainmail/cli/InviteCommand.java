@@ -114,7 +114,7 @@ final class InviteCommand extends AuthorityAction {
       JudgedOrders draft =
           authority.draft(List.of(inviting(service ? order.setService(true) : order)));
       // The authority's own objection says more.
-      if (!confirms && !options.samePerson && draft.rulings().getFirst().getObjection().isEmpty()) {
+      if (!options.samePerson && draft.rulings().getFirst().getObjection().isEmpty()) {
         requireNoNamesake(authority, user);
       }
       return draft;
@@ -146,12 +146,26 @@ final class InviteCommand extends AuthorityAction {
         || !Namesakes.couldTake(known, number != null && !StaffNumbers.isPlaceholder(number))) {
       return;
     }
+    if (confirmsAChangeTo(known)) {
+      return;
+    }
     if (!name.isBlank() || number != null || service) {
       throw Namesakes.refusal(known);
     }
     tell(
         "This is for a further device of \"%s\", who has the login %s, and reads their conversations. Give it to nobody else."
             .formatted(known.getName(), login));
+  }
+
+  /** An option that has nothing to permit may be a script's habit, and says nothing of who it is. */
+  private boolean confirmsAChangeTo(PersonRecord known) {
+    boolean hasName = !name.isBlank() && !name.strip().equals(known.getUser());
+    boolean renames = hasName && !name.strip().equals(known.getName());
+    boolean renumbers =
+        number != null
+            && !known.getStaffNumber().isEmpty()
+            && !StaffNumbers.same(known.getStaffNumber(), number.strip());
+    return (options.renamed && renames) || (options.renumbered && renumbers);
   }
 
   private Order inviting(Order.Builder order) {

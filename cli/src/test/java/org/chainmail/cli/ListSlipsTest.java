@@ -135,6 +135,35 @@ class ListSlipsTest extends OperatorTest {
         .contains("--renumbered");
   }
 
+  @ParameterizedTest
+  @CsvSource({"--returning", "--renamed", "--renumbered"})
+  void confirmingAChangeThatIsNotMadeSaysNothingOfANamesake(String option) throws IOException {
+    operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");
+
+    assertThat(operate(Exit.ERROR, "invite", "jsmith", "--name", "John Smith", option))
+        .contains("--same-person");
+    assertThat(operate(Exit.ERROR, "invite", "jsmith", "--staff-number", "2", option))
+        .contains("--same-person");
+    operate(Exit.DONE, "invite", "jsmith", option);
+    assertThat(told).contains("further device of \"John Smith\"");
+  }
+
+  @Test
+  void aSecondSyncDoesNotInviteWhomTheFirstTookForAPossibleNamesake() throws IOException {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith"));
+    authority.revoke(new UserId("jsmith"), phone.id());
+    String list = staffList(HEADINGS + ",department", "jsmith,John Smith,2,Renal");
+
+    for (String out : List.of("first", "second")) {
+      assertThat(operate(Exit.DONE, "sync", list, "--apply", "--out", path(out)))
+          .doesNotContain("invited again");
+      assertThat(told).contains("Not invited", "jsmith");
+    }
+
+    assertThat(operate(Exit.DONE, "sync", list, "--same-person"))
+        .contains("numbered, invited again");
+  }
+
   @Test
   void aLoginAloneAsksForItsOwnersFurtherDeviceAndSaysWhose() throws IOException {
     operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");

@@ -84,6 +84,40 @@ class TimetableTest {
   }
 
   @Test
+  void aStandInsBackupKeepsTheRoleThroughARestartUntilTheNextShift() throws Exception {
+    standInWithBobAsBackup();
+
+    hospital.authority.revoke(new UserId("cy"), cy.certificate().id());
+    awaitHolder("bob");
+    hospital.restart();
+    assertThat(dueAt(System.currentTimeMillis())).isEmpty();
+
+    hospital.clockAhead = Duration.ofMinutes(61);
+    awaitHolder("ann");
+  }
+
+  @Test
+  void aStandInWhoCameOffTheRotaDoesNotGetTheRoleBackByBeingListedAgain() throws Exception {
+    standInWithBobAsBackup();
+    ListRole.Builder order = ListRole.newBuilder().setName("ICU").addPeople("ann").addPeople("bob");
+
+    hospital.operator().listRoles(List.of(order.build()));
+    awaitHolder("bob");
+    hospital.operator().listRoles(List.of(order.addPeople("cy").build()));
+
+    assertThat(dueAt(System.currentTimeMillis())).isEmpty();
+    assertThat(duty().holder()).contains(new UserId("bob"));
+  }
+
+  private void standInWithBobAsBackup() throws IOException {
+    load(shift(-1, 1, "ann").setBackup("cy"), shift(1, 2, "ann").setBackup("bob"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(
+            ROLE, duty().head(), new UserId("cy"), Optional.of(new UserId("bob")), cy));
+  }
+
+  @Test
   void aFirstFileThatBeginsLaterLeavesTheRoleWithItsHolder() throws Exception {
     hospital
         .operator()

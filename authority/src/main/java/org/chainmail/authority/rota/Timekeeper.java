@@ -22,10 +22,11 @@ import org.chainmail.wire.authority.RotaShift;
 import org.chainmail.wire.authority.Timetable;
 import org.chainmail.wire.authority.Timetables;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.StandIns;
 
 /**
  * Works out the handovers that roles' timetables call for. It keeps no record of what it has done:
- * a shift is due if the role's newest handover is older. So a handover by hand stands until the
+ * a shift is due if the role's newest handover by hand is older. So one by hand stands until the
  * next shift, and a restart misses nothing. As thread-safe as its map.
  */
 public final class Timekeeper {
@@ -177,12 +178,16 @@ public final class Timekeeper {
 
   private Optional<Handover.Request> dueFor(Duty duty, Timetable table, long nowMillis) {
     Spell spell = spellAt(table, nowMillis).orElse(null);
-    if (spell == null
-        || duty.handover().filter(it -> overrules(it, spell, table, nowMillis)).isPresent()) {
+    if (spell == null) {
       return Optional.empty();
     }
     List<UserId> able =
-        Stream.of(spell.holder, spell.backup)
+        directory
+            .decrees()
+            .standIns(duty.role())
+            .filter(it -> overrules(it, spell, table, nowMillis))
+            .map(it -> it.people().stream().map(UserId::name))
+            .orElseGet(() -> Stream.of(spell.holder, spell.backup))
             .filter(it -> canHold(it, duty))
             .map(UserId::new)
             .toList();
@@ -196,10 +201,9 @@ public final class Timekeeper {
             duty.role(), duty.head(), holder.orElse(duty.role()), backup, signerFor(duty.role())));
   }
 
-  private static boolean overrules(Handover last, Spell spell, Timetable table, long nowMillis) {
+  private static boolean overrules(StandIns last, Spell spell, Timetable table, long nowMillis) {
     long latest = nowMillis + MOST_AHEAD.toMillis();
-    return !last.request().isByTimetable()
-        && last.atMillis() <= latest
+    return last.atMillis() <= latest
         && last.atMillis() >= spell.fromMillis
         && (last.atMillis() >= table.getSinceMs() || table.getSinceMs() > latest);
   }

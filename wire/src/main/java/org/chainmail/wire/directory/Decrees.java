@@ -41,6 +41,7 @@ public final class Decrees {
   private final SortedMap<Integer, RestoreNotice> notices = new TreeMap<>();
   private final SortedMap<UserId, Rota> rotas = new TreeMap<>();
   private final Map<UserId, Handover> handovers = new HashMap<>();
+  private final Map<UserId, StandIns> standIns = new HashMap<>();
   private final SetMultimap<UserId, UserId> rolesOf = LinkedHashMultimap.create();
   private Optional<RecordsPolicy> policy = Optional.empty();
   private volatile Object edition = new Object();
@@ -82,6 +83,10 @@ public final class Decrees {
 
   public synchronized Optional<Handover> newestHandover(UserId role) {
     return Optional.ofNullable(handovers.get(role));
+  }
+
+  public synchronized Optional<StandIns> standIns(UserId role) {
+    return Optional.ofNullable(standIns.get(role));
   }
 
   public synchronized Optional<Duty> duty(UserId role) {
@@ -176,12 +181,16 @@ public final class Decrees {
           .ifPresent(old -> old.people().forEach(user -> rolesOf.remove(user, rota.role())));
       rota.people().forEach(user -> rolesOf.put(user, rota.role()));
       rotas.put(rota.role(), rota);
+      standIns.computeIfPresent(rota.role(), (_, named) -> named.within(rota));
       changed.add(rota);
     }
     for (ByteString encoded : decreed.getHandoversList()) {
       Handover handover = Handover.decode(encoded.toByteArray());
-      handovers.put(handover.request().role(), handover);
-      rota(handover.request().role()).ifPresent(changed::add);
+      UserId role = handover.request().role();
+      StandIns.after(standIns(role), newestHandover(role), handover)
+          .ifPresentOrElse(it -> standIns.put(role, it), () -> standIns.remove(role));
+      handovers.put(role, handover);
+      rota(role).ifPresent(changed::add);
     }
     edition = new Object();
     return changed;

@@ -8,4 +8,4 @@
 
 **Fix.** It also warns of an outage, an alarm, an unsent message and an unanswered call, with no name or title.
 
-**Test.** `SignInScreensTest.anIdlePhoneLocksUntilAPasskeyOpensItAndStillSaysThatSomethingIsUrgent`.
+**Test.** `SignInScreensTest.anIdlePhoneLocksUntilAPasskeyOpensItAndStillSaysThatSomethingIsUrgent`, and `aLockedPhoneSaysThatItsOwnUrgentMessagesAreUnansweredOrUnsent`.

@@ -380,6 +380,41 @@ class SignInScreensTest extends BrowserTest {
   }
 
   @Test
+  void aLockedPhoneSaysThatItsOwnUrgentMessagesAreUnansweredOrUnsent() throws IOException {
+    Tab phone = browse(hospital.page().resolve("#" + hospital.link("hana").getFragment()), network);
+    plugInSecurityKey(phone);
+    phone.join();
+    ward("Stroke", new UserId("hana"), "scan is back");
+    assertThat(phone.open("Stroke").saved("scan is back")).isVisible();
+    colleague.suspend();
+    phone.find(".me").click();
+    phone.page().getByLabel("Lock with a passkey").selectOption("1");
+    phone.page().waitForFunction("() => localStorage['screen-lock']");
+    phone.press("Close");
+    phone.press("Urgent");
+    phone.send("thrombolysis");
+    assertThat(phone.saved("thrombolysis")).isVisible();
+
+    phone.page().evaluate(SET_BACK_AND_LEFT_ALONE);
+    assertThat(phone.find("h1")).hasText("Chainmail is locked");
+    assertThat(phone.find(".entrance")).containsText("still waits to be acknowledged");
+    assertThat(phone.find(".entrance")).not().containsText("was not sent");
+
+    phone.press("Unlock with my passkey");
+    network.cut();
+    assertThat(phone.find(".banner.outage")).isVisible();
+    phone.attach("scan.pdf", "", new byte[1]);
+    phone.press("Urgent");
+    phone.send("haemorrhage");
+    phone.page().evaluate(SET_BACK_AND_LEFT_ALONE);
+
+    assertThat(phone.find("h1")).hasText("Chainmail is locked");
+    assertThat(phone.find(".entrance")).containsText("Your urgent message was not sent");
+    assertThat(phone.find(".entrance")).containsText("No connection");
+    assertThat(phone.page().content()).doesNotContain("Stroke", "thrombolysis", "haemorrhage");
+  }
+
+  @Test
   void everyMessageWakesAPhoneThatIsClosed() throws IOException {
     UserId cleo = hospital.list("cleo");
     Tab phone = browse(hospital.page());

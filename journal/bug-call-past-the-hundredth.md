@@ -8,4 +8,4 @@
 
 **Fix.** There is one limit, of 1,000, which also holds for sends that await their receipts.
 
-**Test.** `WhoIsCalledTest.everyCallOfALongBacklogKeepsCallingTheRole`.
+**Test.** `WhoIsCalledTest.everyCallOfALongBacklogKeepsCallingTheRole`, and for the limit itself `aSendersCallPastTheThousandth…`.

@@ -20,7 +20,8 @@ A device with no key says only whom it added, and where. The authority adds them
 **Not taken.** A call of its own for each reader, who could then take it back. A large ward would keep hundreds of copies.
 
 **Cost.** Up to some twenty more requests to the authority in a round, for each unanswered call (computed, with 2.5 devices each). Opening a call needs level 3.
-After the notes are lost, a reader who is [behind](bug-woken-laptop-reopens-a-call.md) can have someone called needlessly, until they open the page. A lying reader who is first to state a lost call can give it a wrong age or role, and so spoil the others' statements until the sender returns.
+After the notes are lost, a reader who is [behind](bug-woken-laptop-reopens-a-call.md) can have someone called needlessly, until they open the page. A lying reader who is first to state a lost call can give it a wrong age or role, and so spoil the others' statements until the sender returns. `WhoIsCalledTest.aLyingReaderWhoIsFirst…` shows that, and is expected to fail.
+No rule for merging helps. If the last statement stood, the liar could speak at any time, and if the youngest age did, she could put the paging off for ever. It takes a call for each reader.
 
 **Tests.** `WhoIsCalledTest`, above all the seeded `theSameHoldsWhileTheSenderIsOffline`, and `PagingTest.aReaderCanOpenACallAndAddToItButCanSpareNobodyNorSpeakForItsAuthor`.
 

@@ -2,10 +2,17 @@
 
 **Found by** an independent check by a model, as a lead from reading. A later review showed it in the simulation.
 
-**Cause.** `Summoner.review` ends a call that is over 12 hours old by the authority's wall clock, either way round.
+**How it showed.** With no member online to [state them again](bug-newcomer-is-never-called.md), open calls stayed ended. A clock that was set back an hour also called a role's backup an hour late.
 
-**Mended in part,** since [devices state calls again](bug-newcomer-is-never-called.md). With no member online the call stays ended.
+**Cause.** `Summoner` and `BackupCalls` took a call's age from the authority's wall clock.
 
-**Open.** No fix was attempted. Left to try: measure a call's age by the steady clock while the host runs, and use the wall clock only at its start.
+**Fix.** `CallClock` reads the wall clock at the start, and then runs steadily. Notes are still dated by the wall clock, since the next host has no other, so they are written again when it is set.
+A note that is dated in the future at a start counts as new.
 
-**Tests.** `WhoIsCalledTest.aCallOutlastsAMomentInWhichTheAuthoritysClockIsFarOut`, and the one after it, which is expected to fail.
+**Not taken.** Storing the difference between the two clocks. That is one write, but a host of 0.5.0 would misread every date.
+
+**Cost.** Setting the clock by over 5 s costs a write for each open call, 50 a second. Time for which the host's steady clock stands still, as in a suspended machine, does not age a call.
+
+**Left.** A host that starts with its clock 12 hours fast cannot tell that from an outage of 12 hours, after which it must not page for yesterday's messages. `WhoIsCalledTest.callsOutlastAStartWithAClockThatIsFarAhead` is expected to fail.
+
+**Tests.** `CallAgeTest`. In `WhoIsCalledTest`, `soDoesOneForWhichNoMemberIsOnline` and those after it, which failed first.

@@ -157,7 +157,9 @@ final class InviteCommand extends AuthorityAction {
             .formatted(known.getName(), login));
   }
 
-  /** An option that has nothing to permit may be a script's habit, and says nothing of who it is. */
+  /**
+   * An option that has nothing to permit may be a script's habit, and says nothing of who it is.
+   */
   private boolean confirmsAChangeTo(PersonRecord known) {
     boolean hasName = !name.isBlank() && !name.strip().equals(known.getUser());
     boolean renames = hasName && !name.strip().equals(known.getName());

@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +22,7 @@ import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.Decrees;
@@ -75,8 +76,8 @@ final class BackupCalls {
           in.hasMore() ? Optional.of(UserId.read(in)) : Optional.empty());
     }
 
-    byte[] encode() {
-      Encoder out = call.encode().name(caller.name()).u64(dueMillis);
+    byte[] encode(CallClock clock) {
+      Encoder out = call.encode().name(caller.name()).u64(clock.inNotes(dueMillis));
       out.list(woken.first, UserId::write).list(woken.next, UserId::write);
       reporter.ifPresent(it -> it.write(out));
       return out.toBytes();
@@ -98,10 +99,11 @@ final class BackupCalls {
 
   private final Notes notes;
   private final Decrees decrees;
-  private final InstantSource clock;
+  private final CallClock clock;
   private final BiConsumer<UserId, List<UserId>> wake;
   private final BiPredicate<UserId, Hash> callsOnlyItsRole;
   private final Map<Call, Open> calls = new LinkedHashMap<>();
+  private final Set<Call> misdated = new LinkedHashSet<>();
 
   /** An answer can overtake its call, and a call can be repeated after its answer. */
   private final Cache<Call, Boolean> ended =
@@ -111,7 +113,7 @@ final class BackupCalls {
   BackupCalls(
       Notes notes,
       Decrees decrees,
-      InstantSource clock,
+      CallClock clock,
       BiConsumer<UserId, List<UserId>> wake,
       BiPredicate<UserId, Hash> callsOnlyItsRole)
       throws IOException {
@@ -123,7 +125,9 @@ final class BackupCalls {
     SoundNotes.Reader<Open> reader =
         note -> Decoder.whole(note.toByteArray(), "open call", Open::read);
     for (Open open : new SoundNotes<>("calls", notes, reader).all()) {
-      calls.put(open.call, open);
+      // The clock may be behind the one that dated it.
+      long patience = decrees.rota(open.call.role).map(Rota::patienceSeconds).orElse(0);
+      calls.put(open.call, open.dueBy(clock.millis() + 1000 * patience));
     }
   }
 
@@ -269,7 +273,18 @@ final class BackupCalls {
 
   private void keep(Open open) throws IOException {
     calls.put(open.call, open);
-    notes.put(keyOf(open.call), Protos.bytes(open.encode()));
+    notes.put(keyOf(open.call), Protos.bytes(open.encode(clock)));
+    misdated.remove(open.call);
+  }
+
+  void onClockSet() {
+    misdated.addAll(calls.keySet());
+  }
+
+  void redateNotes() throws IOException {
+    for (Open open : misdated.stream().limit(CallClock.REDATED_AT_ONCE).map(calls::get).toList()) {
+      keep(open);
+    }
   }
 
   void review() throws IOException {
@@ -301,6 +316,7 @@ final class BackupCalls {
 
   private void drop(Call call) throws IOException {
     calls.remove(call);
+    misdated.remove(call);
     notes.remove(keyOf(call));
   }
 

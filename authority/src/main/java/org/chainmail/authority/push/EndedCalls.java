@@ -25,10 +25,12 @@ final class EndedCalls {
   }
 
   private final Notes notes;
+  private final CallClock clock;
   private final Queue<Ended> oldestFirst = new ArrayDeque<>();
 
-  EndedCalls(Notes notes) throws IOException {
+  EndedCalls(Notes notes, CallClock clock) throws IOException {
     this.notes = notes;
+    this.clock = clock;
     SoundNotes<Ended> sound = new SoundNotes<>("ended-calls", notes, Ended::read);
     sound.all().stream()
         .sorted(Comparator.comparingLong(Ended::atMillis))
@@ -39,8 +41,9 @@ final class EndedCalls {
     return notes.all().containsKey(key);
   }
 
-  void add(Hash key, long nowMillis) throws IOException {
-    notes.put(key, Protos.bytes(new Encoder().hash(key).u64(nowMillis).toBytes()));
+  void add(Hash key) throws IOException {
+    long nowMillis = clock.millis();
+    notes.put(key, Protos.bytes(new Encoder().hash(key).u64(clock.inNotes(nowMillis)).toBytes()));
     oldestFirst.add(new Ended(key, nowMillis));
     while (oldestFirst.size() > MOST
         || Math.abs(nowMillis - oldestFirst.element().atMillis) > Summoner.SHIFT.toMillis()) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.chainmail.authority.notes.Notebook;
 import org.chainmail.authority.notes.Notes;
@@ -75,6 +76,7 @@ public final class Summoner {
 
     long wokenMillis;
     long pagedMillis;
+    boolean isMisdated;
 
     Open(Summons summons) {
       this.summons = summons;
@@ -91,6 +93,12 @@ public final class Summoner {
       var _ = Restatements.logins(open.summons.getBoundList());
       var _ = List.of(open.voucher(), open.send());
       return open;
+    }
+
+    /** A later date shows that a clock was wrong, and not how old the call is. */
+    void dateNoLaterThan(long millis) {
+      wokenMillis = Math.min(summons.getOpenedMs(), millis);
+      summons = summons.toBuilder().setOpenedMs(wokenMillis).build();
     }
 
     Stream<UserId> named() {
@@ -123,7 +131,7 @@ public final class Summoner {
 
   private final PagingConfig config;
   private final Means means;
-  private final InstantSource clock;
+  private final CallClock clock;
   private final BackupCalls onRoles;
   private final Notes summonses;
   private final EndedCalls ended;
@@ -143,11 +151,16 @@ public final class Summoner {
   private final SequencedSet<Hash> earlyAnswers = new LinkedHashSet<>();
 
   public Summoner(
-      PagingConfig config, Notebook notebook, Decrees decrees, Means means, InstantSource clock)
+      PagingConfig config,
+      Notebook notebook,
+      Decrees decrees,
+      Means means,
+      InstantSource wall,
+      LongSupplier steadyMillis)
       throws IOException {
     this.config = config;
     this.means = means;
-    this.clock = clock;
+    clock = new CallClock(wall, steadyMillis);
     onRoles =
         new BackupCalls(
             notebook.notes("calls"),
@@ -157,9 +170,10 @@ public final class Summoner {
                 means.wakeOnCall(called.stream().filter(user -> !user.equals(caller)).toList()),
             this::callsOnlyItsRole);
     summonses = notebook.notes("summonses");
-    ended = new EndedCalls(notebook.notes("ended-calls"));
+    ended = new EndedCalls(notebook.notes("ended-calls"), clock);
     facts = notebook.notes("summoned");
     for (Open open : new SoundNotes<>("summonses", summonses, Open::read).all()) {
+      open.dateNoLaterThan(clock.millis());
       byMessage.put(open.message, open);
       byVoucher.put(open.voucher(), open);
     }
@@ -287,7 +301,7 @@ public final class Summoner {
       open = fresh;
       open.summons = isCallers ? fresh.summons : Restatements.reported(fresh.summons);
       open.wokenMillis = clock.millis();
-      summonses.put(open.key(), open.summons.toByteString());
+      store(open, open.summons);
       byMessage.put(open.message, open);
       byVoucher.put(asker, open);
     } else {
@@ -333,11 +347,17 @@ public final class Summoner {
 
   private void replace(Open open, Summons next) throws IOException {
     if (!Restatements.callAlike(open.summons, next)) {
-      summonses.put(open.key(), next.toByteString());
+      store(open, next);
     }
     byVoucher.remove(open.voucher(), open);
     open.summons = next;
     byVoucher.put(open.voucher(), open);
+  }
+
+  private void store(Open open, Summons summons) throws IOException {
+    long openedMillis = clock.inNotes(summons.getOpenedMs());
+    summonses.put(open.key(), summons.toBuilder().setOpenedMs(openedMillis).build().toByteString());
+    open.isMisdated = false;
   }
 
   /** One that calls nobody gives way, or else one that is older. */
@@ -371,7 +391,7 @@ public final class Summoner {
     }
     for (Open open : List.copyOf(byMessage.get(message))) {
       if (open.caller.equals(user)) {
-        ended.add(open.key(), clock.millis());
+        ended.add(open.key());
         end(open);
       } else {
         note(key, message);
@@ -390,14 +410,12 @@ public final class Summoner {
   public synchronized void review() throws IOException {
     onRoles.review();
     long now = clock.millis();
-    wokenMillis.values().removeIf(at -> Math.abs(now - at) >= config.repeat().toMillis() / 2);
+    wokenMillis.values().removeIf(at -> now - at >= config.repeat().toMillis() / 2);
     for (Open open : List.copyOf(byMessage.values())) {
-      // Either way round, so that a clock which is put back stops nothing.
-      long age = Math.abs(now - open.summons.getOpenedMs());
+      long age = now - open.summons.getOpenedMs();
       long gap = config.repeat().toMillis();
       boolean wakes =
-          Math.abs(now - open.wokenMillis)
-              >= (age > QUICK_REPEATS * gap ? THEN_SLOWER_BY * gap : gap);
+          now - open.wokenMillis >= (age > QUICK_REPEATS * gap ? THEN_SLOWER_BY * gap : gap);
       boolean pages =
           config.webhook().filter(it -> age >= it.after().toMillis()).isPresent()
               && Math.abs(now - open.pagedMillis) >= PAGE_AGAIN.toMillis();
@@ -425,6 +443,19 @@ public final class Summoner {
         }
       }
     }
+    redateNotes();
+  }
+
+  private void redateNotes() throws IOException {
+    if (clock.noticeSetting()) {
+      byMessage.values().forEach(it -> it.isMisdated = true);
+      onRoles.onClockSet();
+    }
+    Stream<Open> misdated = byMessage.values().stream().filter(it -> it.isMisdated);
+    for (Open open : misdated.limit(CallClock.REDATED_AT_ONCE).toList()) {
+      store(open, open.summons);
+    }
+    onRoles.redateNotes();
   }
 
   private void page(Open open, UserId user) {

@@ -89,7 +89,13 @@ public final class Waker implements AutoCloseable {
             ? Optional.empty()
             : Optional.of(new PagingGateway(paging.webhook().get()));
     summoner =
-        new Summoner(paging, notebook, directory.decrees(), new Means(), InstantSource.system());
+        new Summoner(
+            paging,
+            notebook,
+            directory.decrees(),
+            new Means(),
+            InstantSource.system(),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   }
 
   /** Takes up what the notes hold. */

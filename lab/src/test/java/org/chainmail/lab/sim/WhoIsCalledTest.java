@@ -24,6 +24,7 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Wakes;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
@@ -31,6 +32,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
@@ -38,6 +40,8 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.authority.Summons;
+import org.chainmail.wire.authority.Wake;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -500,20 +504,121 @@ class WhoIsCalledTest extends DisasterWard {
     assertThat(calledSoon()).contains(doctor.user());
   }
 
-  @Test
-  @KnownIssue(failsAt = "called while no member is online")
-  void soDoesOneForWhichNoMemberIsOnline() {
-    call(ward, Content.of("Bed 4").asUrgent());
-    suspend(sister, doctor, nurse);
+  @ParameterizedTest
+  @ValueSource(ints = {13, -13})
+  void soDoesOneForWhichNoMemberIsOnline(int hours) {
+    callAndAllLeave();
 
-    putTheAuthoritysClockOutBy(Duration.ofHours(13));
+    putTheAuthoritysClockOutBy(Duration.ofHours(hours));
 
-    assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+    assertBothAreCalled();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, -13})
+  void callsOutlastARestartAfterTheAuthoritysClockWasSet(int hours) {
+    callAndAllLeave();
+    site.authority().machine().shiftClock(Duration.ofHours(hours).toMillis());
+    world.runFor(Duration.ofSeconds(5));
+
+    paging.restart();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertBothAreCalled();
   }
 
   @Test
-  @KnownIssue(failsAt = "the holder once the stand-in has no device")
+  void callsOutlastAStartWithAClockThatIsFarBehind() {
+    callAndAllLeave();
+    site.authority().machine().shiftClock(-Duration.ofDays(400).toMillis());
+
+    paging.restart();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertBothAreCalled();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "called while no member is online")
+  void callsOutlastAStartWithAClockThatIsFarAhead() {
+    callAndAllLeave();
+    site.authority().machine().shiftClock(Duration.ofHours(13).toMillis());
+
+    paging.restart();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertBothAreCalled();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void theBackupIsCalledOnTimeThoughTheAuthoritysClockIsSet(int hours) {
+    suspend(doctor, nurse, locum);
+    callAndLeave(thread, Content.of("Bed 4").asUrgent());
+
+    site.authority().machine().shiftClock(Duration.ofHours(hours).toMillis());
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(paging.woken).containsOnly(doctor.user());
+
+    world.runFor(PATIENCE);
+    assertThat(paging.woken).contains(nurse.user());
+  }
+
+  private void callAndAllLeave() {
+    call(ward, Content.of("Bed 4").asUrgent());
+    call(thread, Content.of("Bed 5").asUrgent());
+    suspend(sister, doctor, nurse, locum);
+  }
+
+  /** The nurse is in the ward, and is the role's backup. */
+  private void assertBothAreCalled() {
+    assertThat(calledSoon()).as("called while no member is online").contains(doctor.user());
+    assertThat(paging.calling(doctor.user())).hasSize(2);
+    assertThat(paging.calling(nurse.user())).hasSize(2);
+  }
+
+  @Test
   void aStandInWhoLosesHisOnlyDeviceGivesWay() {
+    standInForTheNurse(doctor, locum);
+
+    doctor.revoke();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertThat(duty().holder())
+        .as("the holder once the stand-in has no device")
+        .contains(locum.user());
+    assertThat(duty().backup()).isEmpty();
+  }
+
+  @Test
+  void aStandInWhoOnlyChangesPhonesGetsTheRoleBack() {
+    standInForTheNurse(doctor, locum);
+    doctor.revoke();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(duty().holder()).contains(locum.user());
+
+    enrol("doctor");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(duty().holder()).contains(doctor.user());
+    assertThat(duty().backup()).contains(locum.user());
+  }
+
+  @Test
+  void everyoneIsCalledIfNeitherAStandInNorHisBackupHasADevice() {
+    standInForTheNurse(doctor, locum);
+
+    locum.revoke();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(duty().nextCalled()).contains(nurse.user());
+
+    doctor.revoke();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(duty().holder()).isEmpty();
+    assertThat(duty().firstCalled()).contains(nurse.user());
+  }
+
+  private void standInForTheNurse(SimulatedDevice holder, SimulatedDevice backup) {
     long from = site.authority().machine().wallMillis() + 1000;
     ListRole.Builder order = ListRole.newBuilder();
     List.of(doctor, nurse, locum).forEach(it -> order.addPeople(it.user().name()));
@@ -525,15 +630,60 @@ class WhoIsCalledTest extends DisasterWard {
         .setBackup(locum.user().name());
     paging.setShifts(ROLE, order.build());
     world.runFor(Duration.ofMinutes(1));
-    assertThat(summaryOn(sister, thread).duty().orElseThrow().holder()).contains(nurse.user());
-    handOver(doctor, locum);
+    assertThat(duty().holder()).contains(nurse.user());
+    handOver(holder, backup);
+  }
 
-    doctor.revoke();
+  private Duty duty() {
+    return summaryOn(sister, thread).duty().orElseThrow();
+  }
+
+  @Test
+  void aSendersCallPastTheThousandthEndsHerOldestAndSheIsToldToPhoneForThat() throws IOException {
+    suspend(doctor, nurse, locum);
+    Message oldest = call(ward, Content.of("Bed 4").asUrgent());
+    List<Hash> later = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      later.add(Hash.digest(new Encoder().u64(i).toBytes()));
+    }
+    world.runFor(Duration.ofSeconds(10));
+
+    for (Hash send : later.subList(0, 999)) {
+      paging.repeatUnsettled(sister.user(), send, List.of(doctor.user()));
+    }
+    assertThat(paging.calling(doctor.user())).hasSize(1000).contains(oldest.hash());
+    paging.repeatUnsettled(sister.user(), later.getLast(), List.of(doctor.user()));
+
+    List<Reached> shown = await(sister, (it, result) -> it.reaching().of(oldest, result));
+    assertThat(shown).extracting(Reached::stage).containsOnly(Reached.Stage.NOT_WOKEN);
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(paging.calling(doctor.user())).containsExactlyInAnyOrderElementsOf(later);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the calls that the holder is called for")
+  void aLyingReaderWhoIsFirstToStateALostCallDoesNotKeepItFromBeingRepeated() throws IOException {
+    suspend(doctor);
+    Message call = callAndLeave(thread, Content.of("Bed 4").asUrgent());
+    paging.loseOpenCalls();
+
+    paging.wake(
+        locum.user(),
+        Wake.newBuilder()
+            .addSummonses(
+                Summons.newBuilder()
+                    .setMessage(Protos.bytes(call.hash()))
+                    .setConversation(Protos.bytes(thread))
+                    .setIndex(call.index())
+                    .setCaller(sister.user().name())
+                    .setReporter(locum.user().name())
+                    .setRole("@nobody"))
+            .build());
     world.runFor(Duration.ofMinutes(5));
 
-    assertThat(summaryOn(sister, thread).duty().orElseThrow().holder())
-        .as("the holder once the stand-in has no device")
-        .contains(locum.user());
+    assertThat(paging.calling(doctor.user()))
+        .as("the calls that the holder is called for")
+        .contains(call.hash());
   }
 
   private void putTheAuthoritysClockOutBy(Duration error) {

@@ -113,7 +113,8 @@ public final class SimulatedPaging implements Summoner.Means {
   /** Forgets whatever the notes do not hold about open calls. */
   public void restart() {
     try {
-      summoner = new Summoner(CONFIG, notebook, directory.decrees(), this, clock);
+      summoner =
+          new Summoner(CONFIG, notebook, directory.decrees(), this, clock, machine.world()::millis);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -183,7 +184,7 @@ public final class SimulatedPaging implements Summoner.Means {
     return Rung.newBuilder().addAllWaitMs(Collections.nCopies(asked.getPhonesCount(), 0));
   }
 
-  private void wake(UserId asker, Wake asked) throws IOException {
+  public void wake(UserId asker, Wake asked) throws IOException {
     asked.getMentionedList().forEach(user -> mentioned.add(new UserId(user)));
 
     summoner.take(asker, asked);

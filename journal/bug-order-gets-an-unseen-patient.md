@@ -24,8 +24,7 @@ Two leads were mended with it. A reply in an untagged ward now names its questio
 
 **Cost.** A program that has had only nameless messages since a new tag must name the patient itself.
 
-**Left.** A Java program that declares its own `seen` is taken at its word, and one that has read nothing of a restored ward's new part goes by that part's title.
-The first has a test in `VersionsTest` that is expected to fail. No fix was attempted: the device cannot tell whether such a program read the title, so `KnownTitle` there would also refuse those that did.
+Java programs were [mended later](bug-java-order-gets-an-unseen-patient.md).
 
 **Tests.** `RepeatsIT`, `VersionsTest`, `ConversationRoutesTest`.
 

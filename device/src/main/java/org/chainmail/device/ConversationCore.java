@@ -261,7 +261,23 @@ public final class ConversationCore {
             && !options.skipped().contains(0)
             && newestState().view().access().role().isEmpty();
     boolean goesByTitle = (patient.isPresent() || knowsOfNone) && Content.goesByTitle(payload);
-    return goesByTitle ? Optional.of(new Condition.About(patient)) : Optional.empty();
+    if (!goesByTitle) {
+      return Optional.empty();
+    }
+    Optional<String> known = patient.flatMap(_ -> titleToldOf(options));
+    return Optional.of(new Condition.About(known.map(Patient::inTitle).orElse(patient)));
+  }
+
+  /** A program is handed only messages. Empty where what it had seen is all there is to go by. */
+  private Optional<String> titleToldOf(SendOptions options) {
+    boolean isTagging =
+        !Patient.inTitle(titleAsMeant()).equals(Patient.inTitle(newestState().view().title()));
+    // Below level 2 no message could tell of a patient.
+    return isTagging
+            || options.skipped().contains(0)
+            || parts.revocations.level().isBelow(Level.TWO)
+        ? Optional.empty()
+        : KnownTitle.asDeclared(options, id, history().parts(), parts);
   }
 
   /** A colleague's change of it counts only once the author has got that far. */

@@ -2,9 +2,11 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
@@ -26,6 +28,33 @@ record KnownTitle(
     Function<ConversationId, Spans> read,
     Function<ConversationId, Spans> given) {
   private static final int ENTRIES_SEARCHED = 1024;
+
+  /**
+   * By a send's options, which stand for messages alone. A change of title was read only if the
+   * user's mark has it, or {@code seen} is its very index.
+   */
+  static Optional<String> asDeclared(
+      SendOptions sight, ConversationId sentTo, List<ConversationId> ward, DeviceParts parts) {
+    Function<ConversationId, Spans> given =
+        part -> {
+          Spans shown = Spans.of(0, Math.max(0, parts.conversations.get(part).state.view().shown()));
+          if (part.equals(sentTo)) {
+            long seen = Math.min(shown.last(), sight.seen().orElse(Long.MAX_VALUE));
+            return shown.through(seen).minus(sight.skipped());
+          }
+          boolean isLater = ward.indexOf(part) > ward.indexOf(sentTo);
+          return isLater && sight.seen().isPresent() ? Spans.NONE : shown;
+        };
+    Function<ConversationId, Spans> read =
+        part -> {
+          Spans reached = given.apply(part);
+          Spans marked = parts.readMarks(part).own().seen().through(reached.last());
+          return part.equals(sentTo) && sight.seen().equals(OptionalLong.of(reached.last()))
+              ? marked.plus(Spans.of(reached.last(), reached.last()))
+              : marked;
+        };
+    return new KnownTitle(parts, read, given).in(ward);
+  }
 
   /** Failing all that, the first under which she read anything. Empty if she has read nothing. */
   Optional<String> in(List<ConversationId> ward) {

@@ -13,11 +13,14 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Spans;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,71 @@ class ImpliedPatientTest {
 
     assertThat(failures).isEmpty();
     assertThat(tablet.texts).hasSize(2).allMatch(text -> text.contains(JANE.label()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"by default", "declared", "skipped", "renaming"})
+  void anOrderIsNotGivenAPatientOfWhomNoMessageToldItsAuthor(String how) {
+    long last = retagAfterAQuestion();
+    SendOptions options = SendOptions.DEFAULT;
+    switch (how) {
+      case "declared" -> options = options.withSeen(last);
+      case "skipped" -> {
+        doctor.send(id, "fluids?");
+        ward.settle();
+        options = options.withSeen(last + 1).withSkipped(Spans.of(last + 1, last + 1));
+      }
+      case "renaming" -> {
+        List<Control.Seat> admin = List.of(new Control.Seat(phone.user(), true));
+        doctor.step(
+            () ->
+                doctor
+                    .core
+                    .conversation(id)
+                    .changeRights(admin, doctor.core.newSendId(), SendWatcher.NONE));
+        ward.settle();
+        phone.step(
+            () ->
+                phone.core.conversation(id).rename("Bed 9", phone.core.newSendId(), SendWatcher.NONE));
+      }
+      default -> {}
+    }
+
+    SendId order = phone.send(id, "10 units", options);
+    ward.settle();
+
+    assertThat(phone.outcomes.get(order)).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a message", "the tag", "the title"})
+  void itIsOnceItsAuthorHasRead(String what) {
+    long tagged = retagAfterAQuestion() - 1;
+    if (what.equals("a message")) {
+      doctor.send(id, "fluids?");
+      ward.settle();
+    }
+
+    SendId order =
+        switch (what) {
+          case "the tag" -> phone.send(id, "10 units", SendOptions.DEFAULT.withSeen(tagged));
+          case "the title" ->
+              phone.send(id, Content.of("10 units"), new Condition.About(Optional.of(JOHN)));
+          default -> phone.send(id, "10 units");
+        };
+    ward.settle();
+
+    assertThat(saved(order).content().flatMap(Content::patient)).contains(JOHN);
+  }
+
+  /** Gives the index of a message that follows the new tag, and names nobody. */
+  private long retagAfterAQuestion() {
+    tag(JANE);
+    doctor.send(id, "insulin?");
+    tag(JOHN);
+    SendId news = doctor.send(id, "the lifts are out", SendOptions.DEFAULT.asFeed());
+    ward.settle();
+    return ((Outcome.Saved) doctor.outcomes.get(news)).index();
   }
 
   @Test

@@ -27,7 +27,6 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -422,7 +421,6 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the order of a program that was given only messages")
   void aProgramThatDeclaresWhatItSawIsNotGivenAPatientWhomNoMessageNamed() {
     tag(ADA);
     post(nurse, Content.of("insulin?"));

@@ -8,4 +8,4 @@
 
 **Test.** `ReplacedKeyTest`.
 
-**At a shared PC** a retired phrase was still refused with no way forward, as a later review found. The refusal now says where to make a new key (`SharedPcTest`, seen to fail without that). The PC still gives no reason when it locks.
+**At a shared PC** a retired phrase was still refused with no way forward, as a later review found. The refusal now says where to make a new key (`SharedPcTest`, seen to fail without that). The PC also locked with no reason given, since the worker that learnt of the revocation then ended. It now tells its tab first, and the locked screen says so until the next sign-in (`ReplacedKeyTest`, seen to fail without that).

@@ -17,6 +17,7 @@ type ToTab =
 /** From the worker to the tab that runs it. A worker cannot reach localStorage. */
 type ToHolder =
   | { kind: "started" }
+  | { kind: "sign-in-revoked" }
   | { kind: "restart"; why: string; pauseMs: number }
   | { kind: "keep-stay"; json: string }
   | { kind: "forget-stay"; name: string };

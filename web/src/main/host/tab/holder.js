@@ -8,7 +8,7 @@ import { abandonCalls, findDevice } from "./calls.js";
 import { isAboutToJoin } from "./entrance.js";
 import { forgetStay, keepStay, recoverStays } from "./locked-stays.js";
 import { workerScript } from "./scripts.js";
-import { isSharedPc } from "./shared-entrance.js";
+import { isSharedPc, noteRevocation } from "./shared-entrance.js";
 
 /** Why this browser cannot run the device, if this tab has found that it cannot. */
 export let whyNot = "";
@@ -54,6 +54,7 @@ function hold(ended) {
     worker.onmessage = (/** @type {MessageEvent<ToHolder>} */ { data }) => {
       if (data.kind === "restart") startAgain(data.why, data.pauseMs);
       else if (data.kind === "started") part = ended.aborted ? part : "running";
+      else if (data.kind === "sign-in-revoked") noteRevocation();
       else if (data.kind === "forget-stay") forgetStay(data.name);
       else keepStay(data.json).catch(sayWhyNothingIsKept);
     };

@@ -13,6 +13,8 @@ import { finishSigningIn, signIn, signOutWarning } from "./provider.js";
 
 /** In localStorage. */
 const SHARED = "shared";
+/** In localStorage, until the next sign-in. */
+const REVOKED = "sign-in revoked";
 
 /** Whoever found that screen could add a passkey of their own. */
 const SECOND_STEP_MS = 2 * 60_000;
@@ -42,6 +44,8 @@ export function setSharedPc(shared) {
   redraw();
 }
 
+export const noteRevocation = () => localStorage.setItem(REVOKED, "yes");
+
 export async function resumeAtSharedPc() {
   vouched = await finishSigningIn();
   setTimeout(startOver, SECOND_STEP_MS);
@@ -60,6 +64,7 @@ function begin(key, isNew = false) {
     const secret = await key();
     const locked = lockedStays().map(({ sealed }) => sealed);
     await post("sign-in", { ...secret, invitation, isNew, locked });
+    localStorage.removeItem(REVOKED);
     startOver();
   });
 }
@@ -119,6 +124,14 @@ const unsentWarning = (count) =>
     </span>
   </p>`;
 
+const revocationWarning = () =>
+  html`<p class="panel caution" role="status">
+    <span>
+      <b>The last sign-in here was revoked.</b> That happens when it is ended from elsewhere, or when
+      the hospital replaces its key. Sign in again.
+    </span>
+  </p>`;
+
 function firstStep() {
   const stays = lockedStays();
   const locked = stays.some(({ expiresAt }) => expiresAt > Date.now());
@@ -128,6 +141,7 @@ function firstStep() {
     <h1>${locked ? "Chainmail is locked" : "Sign in to Chainmail"}</h1>
     <p>This is a shared computer. It keeps nothing readable once you lock it or sign out.</p>
     ${signOutWarning()}
+    ${localStorage.getItem(REVOKED) ? revocationWarning() : nothing}
     ${unsent > 0 ? unsentWarning(unsent) : nothing}
     ${locked || keyAlone ? withSpareKey(locked ? "Unlock" : "Sign in") : nothing}
     ${locked && keyAlone ? html`<p class="hint">Someone else signs in the same way.</p>` : nothing}

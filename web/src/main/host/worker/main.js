@@ -18,6 +18,7 @@ const restart = (why, pauseMs) => tell({ kind: "restart", why, pauseMs });
 const keepStay = (json) => tell({ kind: "keep-stay", json });
 /** @param {string} name */
 const forgetStay = (name) => tell({ kind: "forget-stay", name });
+const onSignInRevoked = () => tell({ kind: "sign-in-revoked" });
 
 /** The browser's own words are for the console. @param {unknown} error @param {string} otherwise */
 function inWords(error, otherwise) {
@@ -83,7 +84,7 @@ async function run() {
   ]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.
   const browser = { site, openNew: openEmpty, wipe: wipeOnceOpen, drawQr, readQr, restart, soon, localTime };
-  start({ ...browser, keepStay, forgetStay}, table, crowded);
+  start({ ...browser, keepStay, forgetStay, onSignInRevoked }, table, crowded);
   serveTabs(call);
   tell({ kind: "started" });
   if (table) await restoreReserve();

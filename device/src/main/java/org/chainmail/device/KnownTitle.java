@@ -37,7 +37,8 @@ record KnownTitle(
       SendOptions sight, ConversationId sentTo, List<ConversationId> ward, DeviceParts parts) {
     Function<ConversationId, Spans> given =
         part -> {
-          Spans shown = Spans.of(0, Math.max(0, parts.conversations.get(part).state.view().shown()));
+          Spans shown =
+              Spans.of(0, Math.max(0, parts.conversations.get(part).state.view().shown()));
           if (part.equals(sentTo)) {
             long seen = Math.min(shown.last(), sight.seen().orElse(Long.MAX_VALUE));
             return shown.through(seen).minus(sight.skipped());

@@ -79,7 +79,10 @@ class ImpliedPatientTest {
         ward.settle();
         phone.step(
             () ->
-                phone.core.conversation(id).rename("Bed 9", phone.core.newSendId(), SendWatcher.NONE));
+                phone
+                    .core
+                    .conversation(id)
+                    .rename("Bed 9", phone.core.newSendId(), SendWatcher.NONE));
       }
       default -> {}
     }

@@ -35,6 +35,8 @@ import org.chainmail.protocol.evidence.Audit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A browser that is itself the device, with no process beside it, on a real cluster. */
 class BrowserDeviceTest extends BrowserTest {
@@ -417,6 +419,27 @@ class BrowserDeviceTest extends BrowserTest {
     Locator listed = front.line("Triage").getByText("Anyone there?");
     assertThat(advice.or(listed)).isVisible();
     assertThat(listed.count()).as("whether the storage was left to the tab in front").isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceThatOneIsClosedTheTabInFrontGoesOnByItself(boolean reloaded) throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+    behind.page().evaluate("void (Worker.prototype.terminate = () => {})");
+    behind.page().workers().getFirst().evaluate(STAND_STILL);
+    front.page().waitForCondition(() -> !front.page().workers().isEmpty());
+    oscar.say(ward, "Anyone there?");
+    if (reloaded) {
+      front.page().reload();
+    }
+    assertThat(front.page().getByText("Another tab still has its storage open")).isVisible();
+
+    behind.page().close();
+
+    assertThat(front.saved("Anyone there?")).isVisible();
+    front.send("Yes");
+    assertThat(front.saved("Yes")).isVisible();
   }
 
   @Test

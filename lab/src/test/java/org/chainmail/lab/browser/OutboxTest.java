@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest extends WardTest {
@@ -94,6 +95,22 @@ class OutboxTest extends WardTest {
     assertThat(tab.find(".banner.outage")).hasCount(0);
     tab.press("Send again");
     assertThat(tab.saved("ST elevation")).containsText("ecg.pdf");
+  }
+
+  @Test
+  void theFileOfSomeoneWhoIsRemovedMeanwhileIsRefusedInWords() {
+    ConversationId his = oscar.found("Imaging", nadia);
+    tab.open("Imaging");
+    HeldLoads pieces = new HeldLoads(tab, "file-piece");
+    tab.attach("echo.dcm", "", new byte[2 << 20]);
+    tab.send("Bed 4");
+    assertThat(tab.find(".outbox")).containsText("echo.dcm");
+    oscar.device().conversation(his).remove(nadia.device().user()).settled().join();
+
+    pieces.release();
+
+    assertThat(tab.find(".outbox")).containsText("not a member");
+    assertThat(tab.find(".outbox")).not().containsText("NOT_FOUND");
   }
 
   @Test

@@ -61,10 +61,24 @@ class ReplacedKeyTest extends BrowserTest {
 
       phone.press("Prepare for a lost phone");
       phone.press("Make a recovery phrase");
+      assertThat(phone.find(".phrase li")).hasCount(12);
+      String phrase = String.join(" ", phone.find(".phrase li").allTextContents());
       phone.press("I have written them down");
       phone.press("Done");
+      Tab pc = browse(before.address());
+      pc.press("This is a shared computer");
+      givePhrase(pc, phrase, "Sign in");
+      pc.open("Triage").press("Lock");
+      assertThat(pc.find("h1")).hasText("Chainmail is locked");
+      assertThat(pc.find(".entrance")).not().containsText("was revoked");
+      givePhrase(pc, phrase, "Unlock");
+      pc.open("Triage");
 
       replaceKey(root);
+      assertThat(pc.find("h1")).hasText("Chainmail is locked");
+      assertThat(pc.find(".entrance")).containsText("The last sign-in here was revoked");
+      givePhrase(pc, phrase, "Unlock");
+      assertThat(pc.find(".entrance")).containsText("make a new one");
       oscar.say(ward, "On my way");
       assertThat(phone.saved("On my way")).isVisible();
       phone.page().reload();
@@ -81,6 +95,12 @@ class ReplacedKeyTest extends BrowserTest {
         assertThat(phone.saved("Thank you")).isVisible();
       }
     }
+  }
+
+  private static void givePhrase(Tab pc, String phrase, String verb) {
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").fill(phrase);
+    pc.press(verb);
   }
 
   @AfterEach

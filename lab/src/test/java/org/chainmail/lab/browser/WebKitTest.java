@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.cluster.Processes;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,25 +31,70 @@ import org.junit.jupiter.api.Test;
  */
 class WebKitTest extends HospitalTest {
   private static final String SHIFT = "webkit-shift.js";
+  private static final AtomicInteger LOGINS = new AtomicInteger();
+
+  private Path browser;
+  private Clinician oscar;
+  private RecoveryPhrase phrase;
+  private Conversation ward;
+
+  @BeforeEach
+  void foundWard() throws IOException {
+    Optional<Path> found = findBrowser();
+    assumeTrue(found.isPresent(), "WebKitGTK is not installed, so this test is skipped.");
+    browser = found.get();
+    oscar = enrol("webkit-desk-" + LOGINS.incrementAndGet(), "Oscar Lund");
+    Clinician phone = enrol("webkit-phone-" + LOGINS.incrementAndGet(), "Mina Haddad");
+    phrase = RecoveryPhrase.generate(new SecureRandom());
+    phone.device().addSpareKey(phrase.key(), "phrase", "").join();
+    ward = oscar.device().conversation(oscar.found("Triage", phone));
+  }
 
   @Test
   void itSignsInChatsLocksAndIsLeftAndReturnedTo() throws Exception {
-    Optional<Path> browser = findBrowser();
-    assumeTrue(browser.isPresent(), "WebKitGTK is not installed, so this test is skipped.");
-    Hospital hospital = once(Hospital.class, Hospital::new);
-    Clinician oscar = enrol("webkit-desk", "Oscar Lund");
-    Clinician phone = enrol("webkit-phone", "Mina Haddad");
-    RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
-    phone.device().addSpareKey(phrase.key(), "phrase", "").join();
-    Conversation ward = oscar.device().conversation(oscar.found("Triage", phone));
     oscar.say(ward.id(), Content.of("أعط 5 mg").asUrgent());
+
+    assertThat(play("shift", "")).isEqualTo("done");
+
+    ward.catchUp().join();
+    assertThat(Item.messagesIn(ward.from(2, 100).join()))
+        .map(message -> message.text().orElseThrow())
+        .containsExactly(
+            "[acknowledges #1]",
+            "[file scan.dcm, 600000 bytes] First",
+            "Half a thought, finished",
+            "From the next page",
+            "Back again");
+  }
+
+  @Test
+  void awkwardTextIsShownKeptFoundAndSentWhole() throws Exception {
+    AwkwardText.post(oscar, ward.id());
+
+    List<String> read = play("text", AwkwardText.TYPED + "|" + AwkwardText.SOUGHT).lines().toList();
+
+    assertThat(read)
+        .startsWith(AwkwardText.SHOWN.toArray(String[]::new))
+        .hasSize(AwkwardText.SHOWN.size() + 3);
+    assertThat(read.get(AwkwardText.SHOWN.size())).isEqualTo(AwkwardText.TYPED);
+    assertThat(read.get(AwkwardText.SHOWN.size() + 1)).as("first hit").contains(AwkwardText.DOSE);
+    ward.catchUp().join();
+    assertThat(ward.last(1).join().getLast().text()).contains(AwkwardText.TYPED);
+  }
+
+  /** Gives what the script reported at the end of that story. */
+  private String play(String story, String words) throws Exception {
     CompletableFuture<String> outcome = new CompletableFuture<>();
-    try (SiteFolder site = new SiteFolder(hospital, dir.resolve("site"));
+    try (SiteFolder site =
+            new SiteFolder(once(Hospital.class, Hospital::new), dir.resolve("site"));
         InputStream shift = getClass().getResourceAsStream(SHIFT)) {
       Files.copy(shift, dir.resolve("site").resolve(SHIFT));
       site.release(
-          "<meta name='phrase' content='%s'><script type='module' src='%s'></script>"
-              .formatted(String.join(" ", phrase.words()), SHIFT));
+          """
+          <meta name='phrase' content='%s'><meta name='story' content='%s'>
+          <meta name='words' content='%s'><script type='module' src='%s'></script>
+          """
+              .formatted(String.join(" ", phrase.words()), story, words, SHIFT));
       site.server()
           .createContext(
               "/outcome",
@@ -56,25 +103,16 @@ class WebKitTest extends HospitalTest {
                     new String(told.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 told.sendResponseHeaders(204, -1);
               });
-      Process webKit = start(browser.get(), site.address());
+      Process webKit = start(site.address());
       try {
-        assertThat(outcome.get(5, TimeUnit.MINUTES)).isEqualTo("done");
-        ward.catchUp().join();
-        assertThat(Item.messagesIn(ward.from(2, 100).join()))
-            .map(message -> message.text().orElseThrow())
-            .containsExactly(
-                "[acknowledges #1]",
-                "[file scan.dcm, 600000 bytes] First",
-                "Half a thought, finished",
-                "From the next page",
-                "Back again");
+        return outcome.get(5, TimeUnit.MINUTES);
       } finally {
         Processes.killWithDescendants(webKit);
       }
     }
   }
 
-  private Process start(Path browser, URI link) throws IOException {
+  private Process start(URI link) throws IOException {
     ProcessBuilder run =
         new ProcessBuilder("xvfb-run", "--auto-servernum", browser.toString(), link.toString());
     for (String folder : List.of("XDG_DATA_HOME", "XDG_CACHE_HOME", "XDG_CONFIG_HOME")) {

@@ -1,4 +1,4 @@
-// A short shift at a shared PC, one part for each time that it loads. It tells the test how it ended.
+// Short stories at a shared PC, one part for each time that it loads. It tells the test how one ended.
 
 /** @param {string} selector @returns {Promise<HTMLElement>} */
 async function find(selector, text = "") {
@@ -29,16 +29,18 @@ async function send(text) {
 const report = (outcome) =>
   fetch("outcome", { method: "POST", body: `${outcome}`, keepalive: true });
 
+/** @param {string} name */
+const given = (name) => document.querySelector(`meta[name=${name}]`)?.getAttribute("content") ?? "";
+
 /** @param {string} verb */
 async function enter(verb) {
   await press("Use my recovery phrase");
-  const value = document.querySelector("meta[name=phrase]")?.getAttribute("content");
-  Object.assign(await find("textarea[name=phrase]"), { value });
+  Object.assign(await find("textarea[name=phrase]"), { value: given("phrase") });
   (await find("form button", verb)).click();
   await press("Triage");
 }
 
-const parts = [
+const shift = [
   async () => {
     await press("This is a shared computer");
     await enter("Sign in");
@@ -69,6 +71,30 @@ const parts = [
     await report("done");
   },
 ];
+
+const [typed = "", sought] = given("words").split("|");
+
+/** It reports each message and then each hit, one to a line. */
+const text = [
+  async () => {
+    await press("This is a shared computer");
+    await enter("Sign in");
+    await type(typed);
+    await press("Lock");
+  },
+  async () => {
+    await enter("Unlock");
+    const draft = /** @type {HTMLTextAreaElement} */ (await find(".composer textarea"));
+    await send(draft.value);
+    await find("[data-index]", typed);
+    Object.assign(await find(".sidebar [type=search]"), { value: sought }).dispatchEvent(new Event("input"));
+    await find(".hit");
+    const all = [".message[data-index] .text", ".hit"].flatMap((it) => [...document.querySelectorAll(it)]);
+    await report(all.map((it) => it.textContent?.replace(/\s+/g, " ").trim()).join("\n"));
+  },
+];
+
+const parts = given("story") === "text" ? text : shift;
 
 addEventListener("error", ({ message }) => report(message));
 addEventListener("unhandledrejection", ({ reason }) => report(reason));

@@ -35,6 +35,9 @@ public interface Browser extends JSObject {
 
   void forgetStay(String name);
 
+  /** So that the screen of a shared PC can say why it has locked. */
+  void onSignInRevoked();
+
   /** As soon as the events that have already arrived are in. */
   void soon(Action action);
 

@@ -246,6 +246,7 @@ final class Entrance {
               if (!reply.getRevocation().isEmpty()) {
                 Revocation word = Revocation.decode(reply.getRevocation().toByteArray());
                 if (word.certificate().equals(own) && word.isAuthentic(account.site().trust())) {
+                  account.signer().certificate().signIn().ifPresent(_ -> browser.onSignInRevoked());
                   wipe();
                 }
               }

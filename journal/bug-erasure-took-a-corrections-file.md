@@ -20,20 +20,25 @@ An independent check by a model found both on real processes, at level 3.
 
 **Cost.** If those entries never come back, the erased files' ciphertext stays until the part is erased from a later one.
 
-**Not tried.** An order in a later part does not say how long the earlier one was, so a second restore that loses a kept correction again may still cost its file.
+## An order from the successor
 
-## Still open: an order from the successor
+An independent check by a model found two more on real processes, at level 3 with a bucket. In both, the correction came back and stood, but its file was `NOT_FOUND`.
 
-An independent check by a model found two more on real processes, at level 3 with a bucket. In both, the correction comes back and stands, but its file is `NOT_FOUND`.
+- **One restore.** Only an offline device held the correction. An admin erased the old part up to it, and the device then returned.
+- **Two restores.** The correction came back, and the erasure spared its file. A second restore lost the correction again, and a device that lacked it was the first to hand back the order.
 
-- **One restore.** Only an offline device holds the correction. An admin erases the old part up to it, and the device then returns. `erase` says nothing, though her device knows that entries are missing.
-- **Two restores.** The correction came back, and the erasure spared its file. A second restore loses the correction again, and a device that lacks it is the first to hand back the order. This is the case that was not tried above.
+**Cause.** An order from a successor does not say how long the part was, so `Eraser` takes the files at once, on the short chain.
 
-**Cause, from reading.** `LateOrders.isAheadOfItsPart` holds files back only for an order in the part itself. One from a successor does not say how long the part was, so `Eraser` takes the files at once, on the short chain. `coversAll` likewise takes an order that reaches the chain's end to mean that nothing follows, and has the part's whole folder released.
+**Fix.** A released object stays in the bucket for `backup_keep_days`. If an entry that cites it has come back by then, the leader serves it under its old name, and passes over its deletion (`LateOrders.mayHaveTakenTooSoon`).
+Nothing is undone in the log. The same goes for uncited uploads, once the order turns out not to cover the whole part. Zeros, and a replica that was set aside, now cite erased files too.
 
-**Test.** `BucketFilesTest.itKeepsItThoughItComesBackAfter…` shows the first, and is expected to fail. The second has no test. In the test's first draft the device that uploaded the file also corrected it, and the file opened, probably because that device handed back its own copy.
+**Tests.** `BucketFilesTest.itKeepsItThoughItComesBackAfterAnOrder…`, `…ASecondRestoreLosesItAgain` and `…ADeviceWithNoKeyBringsIt…`, each seen to fail first. Uncited uploads and the replica have no test of their own.
+Twice a draft passed without the fix, because a device handed back its own copy of the file.
 
-**No fix was attempted.** These were considered.
+**Cost.** The search for lost objects passes over such a file. When a later order covers the correction, the days are counted from the first order, so the object may go at once.
+An entry that a device without the key hands back makes all the part's erased ciphertext that is still in the bucket available to its readers again, until an order covers that entry.
+
+**Left.** With no bucket, or after those days, the bytes are gone (`itKeepsItThoughItComesBackOnceNoBackupNeedsTheFile`, expected to fail). These were weighed for that, and not built.
 
 | Design | What stands against it |
 |---|---|
@@ -41,6 +46,4 @@ An independent check by a model found two more on real processes, at level 3 wit
 | Files wait until the chain is as long as the order's `before` | The correction lies at or after `before`. In the first case the chain is that long already |
 | Files always wait after an order from a successor | Erased files would never leave a restored part |
 | The order names the part's greatest known length, and files wait for that | It is a new field in a signed record. It misses a correction that neither the admin nor a witness heard of |
-| A closed part serves an erased file to a later entry that cites it, until its objects are deleted | It covers both, but only until then, and only with a bucket. A release renames the object and queues its deletion, so that must be undone through the log, for a whole folder too, without racing the leader's deletion |
-
-The last is the one to try first.
+| Replicas keep their own copies for those days too | They erase without the log, and store no time for it |

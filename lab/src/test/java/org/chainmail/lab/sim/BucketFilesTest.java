@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -243,16 +245,113 @@ class BucketFilesTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "the correction's file")
   void itKeepsItThoughItComesBackAfterAnOrderFromTheSuccessor() {
     Ward it = Ward.withBucket();
-    SimulatedDevice phone = it.enrol("doctor"); // It has no copy of the file to hand back.
+    Attachment other = it.sendScan();
+    Attachment scan = it.sendScan();
+    SimulatedDevice phone = eraseWhileOnlyAPhoneHoldsACorrection(it);
+    assertThat(it.tryDownload(scan)).asString().contains("NOT_FOUND");
+
+    phone.start();
+    it.outlastTheBackups();
+
+    assertCorrectionHas(scan, it);
+    assertThat(it.tryDownload(other)).asString().contains("NOT_FOUND");
+    assertThat(it.bucket.chunks()).hasSize(scan.chunks().size());
+
+    long end = it.summaryOn(it.sister, it.ward).head().index() + 1;
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(end))).isInstanceOf(Outcome.Saved.class);
+    assertThat(it.tryDownload(scan)).asString().contains("NOT_FOUND");
+    it.outlastTheBackups();
+    assertThat(it.bucket.chunks()).isEmpty();
+  }
+
+  @Test
+  void itKeepsItThoughADeviceWithNoKeyBringsItAfterThatOrder() {
+    Ward it = Ward.withBucket();
+    SimulatedDevice phone = it.enrol("doctor");
     Attachment scan = it.sendScan();
     Message first = it.messagesOn(phone, it.ward).getLast();
     List<Long> backup = it.relay.backUp();
     Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
     it.post(phone, Content.of("the LEFT hip").correcting(first));
     Ward.switchOff(phone);
+    SimulatedDevice keyless = it.enrol("nurse");
+    assertThat(it.summaryOn(keyless, it.ward).head().index()).isGreaterThan(first.index());
+    Ward.switchOff(keyless);
+    restoreAndEraseFromTheSuccessor(it, backup, first);
+
+    Stream.of(it.sister, it.nurse).forEach(Ward::switchOff);
+    keyless.start();
+    it.outlastTheBackups();
+    it.nurse.start();
+    it.settle();
+
+    assertCorrectionHas(scan, it);
+  }
+
+  @Test
+  void itKeepsItThoughASecondRestoreLosesItAgain() {
+    Ward it = Ward.withBucket();
+    SimulatedDevice laptop = it.enrol("nurse");
+    SimulatedDevice phone = it.enrol("doctor");
+    Attachment scan = it.sendScan();
+    Message first = it.messagesOn(phone, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    Stream.of(it.sister, it.doctor, it.nurse, laptop).forEach(Ward::switchOff);
+    it.post(phone, Content.of("the LEFT hip").correcting(first));
+    it.restore(backup);
+    Stream.of(it.sister, it.nurse).forEach(SimulatedDevice::start);
+    it.settle();
+    it.post(it.sister, Content.of("we go on"));
+    assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
+        .isInstanceOf(Outcome.Saved.class);
+    assertThat(it.<byte[]>endOf(it.sister, (all, done) -> all.download(scan, done))).isEqualTo(SCAN);
+
+    Stream.of(it.sister, it.nurse, phone).forEach(Ward::switchOff);
+    List<Long> second = new ArrayList<>(it.relay.backUp());
+    second.set(it.ward.shard(), backup.get(it.ward.shard()));
+    it.restoreEveryPart(second);
+    laptop.start(); // It reads the order in the successor, and lacks the correction.
+    it.world.runFor(Duration.ofMinutes(1));
+    assertThat(it.<byte[]>endOf(laptop, (all, done) -> all.download(scan, done)))
+        .asString()
+        .contains("NOT_FOUND");
+    Stream.of(it.nurse, phone).forEach(SimulatedDevice::start);
+    it.outlastTheBackups();
+
+    assertCorrectionHas(scan, it);
+  }
+
+  @ParameterizedTest(name = "with a bucket: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownIssue(failsAt = "the correction's file")
+  void itKeepsItThoughItComesBackOnceNoBackupNeedsTheFile(boolean withBucket) {
+    Ward it = withBucket ? Ward.withBucket() : new Ward(Level.NEWEST);
+    Attachment scan = it.sendScan();
+    SimulatedDevice phone = eraseWhileOnlyAPhoneHoldsACorrection(it);
+    it.outlastTheBackups();
+
+    phone.start();
+    it.settle();
+
+    assertCorrectionHas(scan, it);
+  }
+
+  /** It corrects the last message, and has no copy of the file to hand back. */
+  private static SimulatedDevice eraseWhileOnlyAPhoneHoldsACorrection(Ward it) {
+    SimulatedDevice phone = it.enrol("doctor");
+    it.settle();
+    Message first = it.messagesOn(phone, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
+    it.post(phone, Content.of("the LEFT hip").correcting(first));
+    Ward.switchOff(phone);
+    restoreAndEraseFromTheSuccessor(it, backup, first);
+    return phone;
+  }
+
+  private static void restoreAndEraseFromTheSuccessor(Ward it, List<Long> backup, Message first) {
     it.restore(backup);
     Stream.of(it.sister, it.nurse).forEach(SimulatedDevice::start);
     it.settle();
@@ -260,10 +359,9 @@ class BucketFilesTest {
     assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
         .isInstanceOf(Outcome.Saved.class);
     it.settle();
+  }
 
-    phone.start();
-    it.outlastTheBackups();
-
+  private static void assertCorrectionHas(Attachment scan, Ward it) {
     assertThat(it.wordsOn(it.nurse)).anyMatch(words -> words.contains("the LEFT hip"));
     assertThat(it.tryDownload(scan)).as("the correction's file").isEqualTo(SCAN);
   }

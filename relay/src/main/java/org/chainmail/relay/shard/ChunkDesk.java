@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.command.ChunkObject;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,7 +89,8 @@ record ChunkDesk(
   }
 
   private FileAnswer placeToPut(ConversationId conversation, Hash digest) {
-    FileAnswer place = placeOf(conversation, digest, true); // First, since a release renames it.
+    // First, since a release renames it.
+    FileAnswer place = placeOf(store.objects().of(conversation, digest), true);
     if (!store.objects().holds(conversation, digest)) {
       throw RequestRefused.busy("the chunk has just been erased");
     }
@@ -118,18 +120,19 @@ record ChunkDesk(
     boolean mayBeThere =
         isClosed()
             && services.usesBucket()
-            && store.objects().neverHeardOf(conversation, digest)
-            && !LateOrders.coverAllOf(store, conversation);
+            && (store.objects().neverHeardOf(conversation, digest)
+                ? !LateOrders.coverAllOf(store, conversation)
+                : LateOrders.mayHaveTakenTooSoon(store, conversation, digest));
     if (caller.file() != null && (isHeld || mayBeThere)) {
-      return placeOf(conversation, digest, isHeld);
+      return placeOf(store.objects().lastOf(conversation, digest), isHeld);
     }
     throw isHeld
         ? new RequestRefused(Failures.ofFileStore())
         : new RequestRefused(Failure.Reason.NOT_FOUND, "there is no such chunk");
   }
 
-  private FileAnswer placeOf(ConversationId conversation, Hash digest, boolean expected) {
-    String key = StoredObjects.keyOf(store.objects().of(conversation, digest));
+  private static FileAnswer placeOf(ChunkObject object, boolean expected) {
+    String key = StoredObjects.keyOf(object);
     return FileAnswer.newBuilder()
         .setPlace(ChunkPlace.newBuilder().setKey(key).setExpected(expected))
         .build();

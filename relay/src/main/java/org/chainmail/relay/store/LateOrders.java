@@ -1,5 +1,7 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.protocol.Hash;
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.LateErasure;
@@ -73,6 +75,17 @@ public final class LateOrders {
   /** Whether no body is left there that could name a file. */
   public static boolean coverAllOf(ChainStore store, ConversationId old) {
     return of(store, old).filter(order -> coversAll(store, order)).isPresent();
+  }
+
+  /**
+   * Whether an order may have taken a chunk that an entry needs which came back only after it. Such
+   * an entry may be a correction, which cites its file, or a first version, which does not.
+   */
+  public static boolean mayHaveTakenTooSoon(ChainStore store, ConversationId old, Hash digest) {
+    return of(store, old).filter(order -> !coversAll(store, order)).isPresent()
+        && !digest.equals(StoredObjects.WHOLE_PART)
+        && (!store.chunks().wasDiscarded(old, digest)
+            || store.chunks().uncitedAmong(old, List.of(digest)).isEmpty());
   }
 
   /** Whether entries from before an order are still lost. One may be a correction that it keeps. */

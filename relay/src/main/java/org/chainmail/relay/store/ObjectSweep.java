@@ -90,7 +90,8 @@ public final class ObjectSweep {
 
   /**
    * What to log once each object that was released before a time has been deleted. Those under a
-   * legal hold stay, since the order to erase them may have been a thief's.
+   * legal hold stay, since the order to erase them may have been a thief's. So do those that an
+   * entry needs which was handed back after the order.
    */
   public List<ObjectStep> deletions(ChainStore store, long releasedBeforeMillis) {
     List<ByteString> values = new ArrayList<>();
@@ -103,12 +104,15 @@ public final class ObjectSweep {
       resumeAt.remove(Table.RELEASED_OBJECT); // The rest are younger still.
     }
     return due.stream()
-        .filter(
-            step ->
-                !LateOrders.mayBeHeld(
-                    store, Protos.conversation(step.getObject().getConversation())))
+        .filter(step -> !mustStay(store, step.getObject()))
         .map(step -> step.toBuilder().setKind(ObjectStep.Kind.DELETED).build())
         .toList();
+  }
+
+  private static boolean mustStay(ChainStore store, ChunkObject object) {
+    ConversationId part = Protos.conversation(object.getConversation());
+    return LateOrders.mayBeHeld(store, part)
+        || LateOrders.mayHaveTakenTooSoon(store, part, Protos.hash(object.getDigest()));
   }
 
   /** Whether more are due than the last search saw, though all that it saw may have been held. */

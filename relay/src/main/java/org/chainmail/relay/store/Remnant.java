@@ -183,7 +183,7 @@ public final class Remnant implements AutoCloseable {
    * version. If the citations are damaged, the last entry cites zeros, which stand for every file.
    */
   private Multimap<Long, Hash> citationsOfEarlierFiles(ConversationId id, long end) {
-    Set<Hash> earlier = StoredChunks.citedOnlyBefore(live.facts(), id, Long.MAX_VALUE, _ -> {});
+    Set<Hash> earlier = live.chunks().citedOrErased(id);
     Multimap<Long, Hash> citations = ArrayListMultimap.create();
     boolean isIntact =
         forEachIntact(

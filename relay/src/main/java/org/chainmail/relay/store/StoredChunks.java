@@ -184,10 +184,23 @@ public final class StoredChunks {
     if (!lost.getChunksList().contains(Protos.bytes(Hash.ZERO))) {
       return lost.getChunksList();
     }
-    ConversationId conversation = Protos.conversation(lost.getConversation());
-    return citedOnlyBefore(facts, conversation, Long.MAX_VALUE, _ -> {}).stream()
+    return citedOrErased(Protos.conversation(lost.getConversation())).stream()
         .map(Protos::bytes)
         .toList();
+  }
+
+  /** What a lost correction may keep. An erased chunk's object may still be in the bucket. */
+  Set<Hash> citedOrErased(ConversationId conversation) {
+    // In this order, since an erasure turns a citation into a record of the loss.
+    Set<Hash> all = citedOnlyBefore(facts, conversation, Long.MAX_VALUE, _ -> {});
+    facts.scan(
+        Table.DISCARDED_CHUNK,
+        Table.DISCARDED_CHUNK.key(conversation).toBytes(),
+        (key, _) -> {
+          all.add(Hash.of(Arrays.copyOfRange(key, key.length - Hash.BYTES, key.length)));
+          return true;
+        });
+    return all;
   }
 
   /** Those of some digests that no entry cites. Reads all the conversation's citations. */

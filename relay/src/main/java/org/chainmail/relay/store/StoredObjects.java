@@ -22,7 +22,7 @@ import org.chainmail.storage.Records;
  */
 public final class StoredObjects {
   /** In the place of a digest: every object of a restored conversation, named in the log or not. */
-  private static final Hash WHOLE_PART = Hash.ZERO;
+  static final Hash WHOLE_PART = Hash.ZERO;
 
   /** A record of {@link Table#OBJECT}. Only the log changes it, and each change is counted. */
   private record State(boolean live, int generation, long changes) {
@@ -63,6 +63,13 @@ public final class StoredObjects {
         .setGeneration(state.generation)
         .setChanges(state.changes)
         .build();
+  }
+
+  /** The object that last held a chunk. One that has been released lasts until its deletion. */
+  public ChunkObject lastOf(ConversationId conversation, Hash digest) {
+    State state = stateOf(conversation, digest);
+    int generation = state.live ? state.generation : Math.max(0, state.generation - 1);
+    return of(conversation, digest).toBuilder().setGeneration(generation).build();
   }
 
   /** A replica that erased late may have marked a chunk that was then sent and cited again. */

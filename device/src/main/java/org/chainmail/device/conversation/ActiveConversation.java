@@ -175,6 +175,10 @@ public final class ActiveConversation
     catchUp.soon();
   }
 
+  public void reviewIn(long millis) {
+    catchUp.in(millis);
+  }
+
   /** Takes in what has arrived and asks for what has not. Each stage needs those before it. */
   private void catchUp() {
     receiving = fetch();

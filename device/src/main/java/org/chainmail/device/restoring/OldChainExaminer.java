@@ -66,8 +66,23 @@ final class OldChainExaminer {
         summary.status().missing().filter(_ -> !hasGoneOn(old, summary));
     // The relay proves a roster only to members.
     return view.standing().isForked()
-        || (missing.map(Status.Missing::overdue).orElseGet(old.gap::isCurrent)
+        || (missing.map(it -> it.overdue() && !awaitHandBack(old)).orElseGet(old.gap::isCurrent)
             && !RosterCheck.isNeeded(old.state));
+  }
+
+  /**
+   * Entries can be missed long before the notice, and are handed back only after it. Gives whether
+   * it is still new, and then has the conversation reviewed once it is not.
+   */
+  private static boolean awaitHandBack(ActiveConversation old) {
+    long now = old.state.steps().wallMillis();
+    Optional<Long> ageMillis =
+        old.summary()
+            .restore()
+            .map(notice -> now - notice.atMillis())
+            .filter(age -> Math.abs(age) < Intake.OVERDUE_MILLIS); // Its clock may be far behind.
+    ageMillis.ifPresent(age -> old.reviewIn(Intake.OVERDUE_MILLIS - age));
+    return ageMillis.isPresent();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -68,6 +69,37 @@ class SendingAfterRestoreTest extends DisasterWard {
       assertThat(wordsOn(reader)).containsExactlyInAnyOrder("stop dose", "obs are fine");
     }
     assertThat(now(doctor, DeviceCore::notices)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "its holder is back in time: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneWaitsForALostEntryFromTheNoticeOnThoughThatWasMissedLongBefore(boolean returns) {
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(DisasterWard::switchOff);
+    send(doctor, "give dose");
+    settle();
+    switchOff(doctor);
+    loseAllSince(backup);
+    sister.start();
+    world.runFor(Duration.ofMinutes(1));
+    relay.addShard();
+    settle();
+    assertThat(summaryOn(sister, ward).status().missing().orElseThrow().overdue()).isTrue();
+
+    site.authority().announceRestore(Maps.toMap(relay.shards(true), _ -> relay.shardCount() - 1));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(summaryOn(sister, ward).restore()).isPresent();
+    SendId id = queue(sister, "stop dose");
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(wordsOn(sister)).as("what is shown while members hand back").isEmpty();
+    if (returns) {
+      doctor.start();
+    }
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(fateOf(sister, id)).isInstanceOf(Outcome.Saved.class);
+    assertThat(wordsOn(sister))
+        .isEqualTo(returns ? List.of("give dose", "stop dose") : List.of("stop dose"));
   }
 
   private SendId sentIntoARestoreOfABusyWard(boolean reached) {

@@ -12,4 +12,14 @@
 
 **Cost.** If a replica that lagged restarts too, an entry that had no receipt can stay in the closed shard.
 
-**Left,** from reading. The cut is still made if the survivor heard of no receipt after the copies were made, which takes a loss within one report (300 ms) of the first.
+## If the survivor had heard of no receipt since
+
+The cut was still made if the survivor had heard of no receipt after the copies were made. A model saw that by reading, and then on nodes in one process, with the survivor cut off just after an election.
+
+**Fix.** Copies that are made at a shutdown lack the term that follows it. So if only a replica that has run on holds the last term, the notes of those that restarted do not count.
+
+**Test.** `UnwitnessedLeaderTest.norIfItHasHeardOfNoReceiptSinceTheCopiesWereMade`. It failed in four runs of four without the fix, and passed in twelve of twelve with it.
+
+**A wrong first guess,** on paper, was to distrust any restarted replica that lacks the last term. One that is merely stopped first lacks it too, and entries with no receipt would then stay.
+
+**Cost.** Such entries can stay if both others crash in the moment between an election and its first entry.

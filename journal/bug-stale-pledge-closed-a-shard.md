@@ -13,3 +13,4 @@
 **Cost.** None was found. C waited for A in either case.
 
 **Left.** If B and C both have disks from when they shunned A, they close the shard without it. They cannot tell that from A's having stayed dead.
+`TwoOldDisksTest` shows it on real processes, and is expected to fail. To wait for A would mend it, but a shard that was rolled back beside a dead node could then not be read until an operator abandoned that node. That was not tried.

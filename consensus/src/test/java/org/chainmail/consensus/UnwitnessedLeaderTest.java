@@ -371,6 +371,44 @@ class UnwitnessedLeaderTest {
   }
 
   @Test
+  void norIfItHasHeardOfNoReceiptSinceTheCopiesWereMade() throws IOException {
+    TestNode leader = cluster.leader(0);
+    TestNode survivor = cluster.without(leader).getFirst();
+    List<TestNode> lost = cluster.without(survivor);
+    long receipted = leader.machines.get(0).appliedPosition();
+    witness.answer = new CompletableFuture<>();
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+    lost.forEach(TestNode::crash);
+    List<Path> copies = List.of(lost.getFirst().copyDisk(), lost.getLast().copyDisk());
+    long termOfCopies = furthest().getTerm();
+    witness.cutOff = Set.of(survivor.name()); // So that it gives no receipt itself.
+    lost.forEach(TestNode::start);
+    await()
+        .until(
+            () -> furthest().getTerm() > termOfCopies && appliedOn(survivor) > receipted + 1);
+    cluster.isolate(survivor);
+    witness.answer.complete(true);
+    await().until(() -> cluster.findLeader(0, lost).isPresent()); // It shows the order as saved.
+    lost.forEach(TestNode::crash);
+    witness.lodge(0, "n4", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
+
+    for (int at = 0; at < lost.size(); at++) {
+      TestNode old = lost.get(at);
+      old.restoreDisk(copies.get(at));
+      Disk.write(
+          old.data.resolve("shard-0/state"),
+          old.storedState(0).toBuilder().setReceiptsEndedAt(receipted).build());
+    }
+    witness.cutOff = Set.of();
+    cluster.heal();
+    lost.forEach(TestNode::start);
+
+    await().until(() -> survivor.status().getShards(0).getMayHaveLostData());
+    assertThat(cluster.leader(0).commands(0)).contains("stop dose");
+  }
+
+  @Test
   void aResumedLeaderCutsWhatHadNoReceiptThoughAFollowerIsDead() {
     haveAllHearOfAReceipt();
     TestNode leader = commitUnwitnessed("give dose");

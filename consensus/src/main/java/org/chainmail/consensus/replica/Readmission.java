@@ -322,11 +322,23 @@ final class Readmission {
         all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
     Collection<String> givers =
         clearance.leadersFrom(receipted, found.position()).orElse(placement.getVotersList());
+    boolean mayBeCopies = isLastTermOnlyOnASurvivor(found.position(), all.values());
     return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
             && givers.stream()
-                .allMatch(node -> knowsItsReceipts(all.getOrDefault(node, EMPTY_DISK), receipted))
+                .map(node -> all.getOrDefault(node, EMPTY_DISK))
+                .allMatch(it -> knowsItsReceipts(it, receipted) && (it.getServing() || !mayBeCopies))
         ? OptionalLong.of(receipted)
         : OptionalLong.empty();
+  }
+
+  /**
+   * A term takes a majority, so those that have restarted may be copies from before it, though the
+   * survivor has heard of no receipt in it.
+   */
+  private static boolean isLastTermOnlyOnASurvivor(Position best, Collection<ProbeReply> all) {
+    List<ProbeReply> holders =
+        all.stream().filter(it -> it.getLast().getTerm() >= best.getTerm()).toList();
+    return holders.size() == 1 && holders.getFirst().getServing();
   }
 
   /** A disk that lacks a receipted entry may be an old copy, whose note is of an earlier outage. */

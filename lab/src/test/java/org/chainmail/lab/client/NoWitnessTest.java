@@ -73,6 +73,25 @@ class NoWitnessTest {
     }
   }
 
+  @Test
+  @Hospital.Witnesses(3)
+  void soItDoesAfterTwoShortStallsOfEveryNode() throws InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    cluster.witnesses().getLast().kill();
+    try {
+      for (String order : List.of("give dose", "stop dose")) {
+        List<Runnable> thaws = cluster.nodes().stream().map(Standstill.FROZEN::strike).toList();
+        Thread.sleep(Duration.ofSeconds(3));
+        thaws.forEach(Runnable::run);
+
+        saved(ward.send(order));
+      }
+    } finally {
+      cluster.witnesses().getLast().start();
+    }
+  }
+
   /** The nodes cannot tell this from having been resumed while one of the two got an old disk. */
   @Test
   @Hospital.Witnesses(3)

@@ -130,6 +130,56 @@ class ResumedMemoryTest {
   }
 
   @Test
+  @Hospital.Witnesses(3)
+  void aLinkThatOutlivesItVouchesForNoOtherWitness() throws IOException, InterruptedException {
+    assertWaitsThoughTheLinksToTheLastWitnessOutliveIt();
+  }
+
+  @Test
+  @Hospital.Witnesses(2)
+  void norIsSuchALinkEnoughWithTwoWitnesses() throws IOException, InterruptedException {
+    assertWaitsThoughTheLinksToTheLastWitnessOutliveIt();
+  }
+
+  /** The last was cut off from what came after, and any in the middle has since lost its disk. */
+  private void assertWaitsThoughTheLinksToTheLastWitnessOutliveIt()
+      throws IOException, InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    saved(ward.send("good morning"));
+    LodgedWord lostFuture = new LodgedWord(cluster, cluster.nodes().getFirst());
+    List<Server> witnesses = cluster.witnesses();
+    List<Server> wiped = witnesses.subList(1, witnesses.size() - 1);
+
+    cluster.nodes().forEach(Server::pause);
+    witnesses.getLast().pause();
+    try {
+      lostFuture.lodge(ward.id().shard(), folder);
+      witnesses.getFirst().kill();
+      wiped.forEach(Server::kill);
+      wiped.forEach(Server::wipe);
+      Thread.sleep(Duration.ofSeconds(3)); // The age of the snapshots.
+    } finally {
+      witnesses.getLast().resume();
+      cluster.nodes().forEach(Server::resume);
+    }
+    wiped.forEach(Server::start);
+
+    Send give = ward.send("give dose");
+    String first = "the witness at " + witnesses.getFirst().address();
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Hospital.PATIENCE)
+        .until(
+            () ->
+                give.settled().isDone()
+                    || cluster.status().getShards(ward.id().shard()).getWaitsFor().equals(first));
+    witnesses.getFirst().start();
+    assertIsNotSaved(give, ward);
+    eventually(() -> cluster.awaitSettled().getShards(ward.id().shard()).getMayHaveLostData());
+  }
+
+  @Test
   @KnownIssue(failsAt = "an order that had no receipt")
   void norIfTheyAllCrashBeforeTheyHaveMissedTheWitnesses() throws IOException {
     LocalCluster cluster = hospital.cluster();

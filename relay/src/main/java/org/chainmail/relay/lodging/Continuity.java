@@ -9,8 +9,8 @@ import java.util.Set;
 
 /**
  * Which witnesses a node has yet to hear since it may have been resumed from a snapshot. No link
- * outlives that, so one that answers after a newer one began shows that it did not happen in
- * between. A link that merely looks open shows nothing. For one thread.
+ * outlives that unless it fell silent, so any other that answers after a newer one began shows that
+ * it did not happen in between. A link that merely looks open shows nothing. For one thread.
  */
 final class Continuity {
   /**
@@ -42,6 +42,16 @@ final class Continuity {
 
   void onUnlinked(String witness) {
     doubts.remove(witness);
+  }
+
+  /** A link that has been silent counts as a new one, to the same process. */
+  void onInterrupted(String witness, Collection<String> listed) {
+    boolean unbroken = isUnbroken(witness);
+    onUnlinked(witness);
+    onLinked(witness, listed);
+    if (unbroken) {
+      onSameProcess(witness);
+    }
   }
 
   /** Whether the process behind that link is older than every snapshot that is still in doubt. */

@@ -21,6 +21,9 @@ final class WitnessLink implements FrameHandler {
     /** Before any later answer counts. */
     void onTold(List<ByteString> lodgements);
 
+    /** The witness has had no word on it for a while, so it may have outlived a rollback. */
+    void onInterrupted(WitnessLink link);
+
     void onKept();
 
     void onPong(WitnessLink link);
@@ -179,6 +182,8 @@ final class WitnessLink implements FrameHandler {
       heard = true;
       Successions.onlyMuteAtNext(Objects.requireNonNull(connection));
       listener.onChange(this);
+    } else if (!said.getAcknowledges() && said.getLodgementsCount() > 0) {
+      listener.onInterrupted(this);
     } else if (said.getAcknowledges() && !unanswered.isEmpty()) {
       onAnswer(unanswered.remove());
     }

@@ -148,6 +148,15 @@ final class WitnessLinks implements WitnessLink.Listener {
   }
 
   @Override
+  public void onInterrupted(WitnessLink link) {
+    if (link.equals(links.get(link.address()))) {
+      continuity.onInterrupted(link.address(), counted.all());
+      all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
+      review();
+    }
+  }
+
+  @Override
   public void onKept() {
     onNews.run();
   }

@@ -384,9 +384,7 @@ class UnwitnessedLeaderTest {
     long termOfCopies = furthest().getTerm();
     witness.cutOff = Set.of(survivor.name()); // So that it gives no receipt itself.
     lost.forEach(TestNode::start);
-    await()
-        .until(
-            () -> furthest().getTerm() > termOfCopies && appliedOn(survivor) > receipted + 1);
+    await().until(() -> furthest().getTerm() > termOfCopies && appliedOn(survivor) > receipted + 1);
     cluster.isolate(survivor);
     witness.answer.complete(true);
     await().until(() -> cluster.findLeader(0, lost).isPresent()); // It shows the order as saved.

@@ -1,6 +1,7 @@
 package org.chainmail.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -8,13 +9,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.LodgementFrame.Care;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.identity.Issuer;
@@ -22,9 +26,6 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.atomic.AtomicLong;
-import org.chainmail.lab.known.KnownIssue;
 
 /** It is here, and not beside the witness, because it is a known issue. */
 class YoungSnapshotTest {

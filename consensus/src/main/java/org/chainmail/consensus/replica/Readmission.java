@@ -326,7 +326,8 @@ final class Readmission {
     return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
             && givers.stream()
                 .map(node -> all.getOrDefault(node, EMPTY_DISK))
-                .allMatch(it -> knowsItsReceipts(it, receipted) && (it.getServing() || !mayBeCopies))
+                .allMatch(
+                    it -> knowsItsReceipts(it, receipted) && (it.getServing() || !mayBeCopies))
         ? OptionalLong.of(receipted)
         : OptionalLong.empty();
   }

@@ -13,11 +13,11 @@ import org.chainmail.client.Conversation;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.chainmail.lab.chaos.faults.Disks;
 
 /** Two replicas go back to copies from a time when they shunned the third, which has everything. */
 class TwoOldDisksTest {

@@ -1,7 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +31,8 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files in a bucket, where they meet erasure, holds, restores and outages. */
 class BucketFilesTest {
@@ -306,7 +306,8 @@ class BucketFilesTest {
     it.post(it.sister, Content.of("we go on"));
     assertThat(it.outcomeOf(it.sister, new Control.Erase(first.index() + 1)))
         .isInstanceOf(Outcome.Saved.class);
-    assertThat(it.<byte[]>endOf(it.sister, (all, done) -> all.download(scan, done))).isEqualTo(SCAN);
+    assertThat(it.<byte[]>endOf(it.sister, (all, done) -> all.download(scan, done)))
+        .isEqualTo(SCAN);
 
     Stream.of(it.sister, it.nurse, phone).forEach(Ward::switchOff);
     List<Long> second = new ArrayList<>(it.relay.backUp());

@@ -1,8 +1,8 @@
 package org.chainmail.lab.sim;
 
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Notice;

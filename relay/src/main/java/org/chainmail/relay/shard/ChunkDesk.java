@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.command.ChunkObject;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +10,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.relay.command.ChunkObject;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.peer.ChunkPlace;
 import org.chainmail.relay.peer.FileAnswer;

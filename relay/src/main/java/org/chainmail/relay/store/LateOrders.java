@@ -1,9 +1,9 @@
 package org.chainmail.relay.store;
 
-import org.chainmail.protocol.Hash;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.LateHold;
 import org.chainmail.protocol.Level;

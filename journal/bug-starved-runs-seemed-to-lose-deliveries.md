@@ -16,3 +16,5 @@ In the first two a commit waited at most 250 ms for the witnesses, and seconds i
 **The likely cause.** The label goes to any device that is idle when the run stops, such as one whose push is still in a starved node's queue. Such a device claims nothing: only a read that catches up promises all that was saved.
 
 **Not shown.** The runs with a million devices and with nodes of 0.4.0 were not repeated. Nothing was changed, so there is no test.
+
+[Later runs](large-runs-on-one-machine.md#devices-that-thought-themselves-up-to-date) also checked each device's word that it had caught up.

@@ -44,6 +44,6 @@ The incident's figures overlap. Churn was slower in each pair: by 2 to 5 ms at t
 An earlier run of the incident, at 0.03 beside a whole suite of tests, had its generator 10 s late. It lost nothing, but left 46 changes of members and 184 sends unfinished, and was not followed to its end.
 
 Two larger runs on f04a1c79 were spoiled, since their machine was at a load of 140 to 240 and the generator ran one to one and a half minutes late. Both were at a twentieth: `shift-change.json` with three sites and one cut off, and `short-shift.json` as browsers.
-Neither lost, doubled or moved a saved message. But they left 65 and 82 changes of members unfinished, and 194 and 4 deliveries missing on devices that "thought themselves up to date". They were not followed to their ends, so they show nothing about waits.
+Neither lost, doubled or moved a saved message. But they left 65 and 82 changes of members unfinished, and 194 and 4 deliveries missing on devices that "thought themselves up to date". They were not followed to their ends, so they show nothing about waits. Both were [run again](large-runs-on-one-machine.md).
 
 Browsers, buckets, calls and HL7 were not timed.

@@ -32,6 +32,20 @@ class RevokedNodeKeysTest extends DisasterWard {
   }
 
   @Test
+  void soTheyAreIfItIsRevokedOnlyAfterTheLossAndNoReceiptWasRenewed() {
+    send(doctor, "give dose");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    send(doctor, "stop dose");
+    suspend(doctor);
+    restoreWithNewKeys(backup);
+
+    wake(doctor, sister, nurse);
+
+    assertThat(wordsOn(nurse)).containsExactly("give dose", "stop dose");
+  }
+
+  @Test
   void aRemovalThatOnlyTheWitnessHoldsStillApplies() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);

@@ -45,6 +45,11 @@ class ErasureCutTest {
           assertThat(reading(kept, kept, parts))
               .as("seed %d, before %s", seed, wanted)
               .isEqualTo(reading(kept, all, parts));
+          assertThat(all)
+              .as("corrections whose erasure a device would refuse")
+              .filteredOn(it -> !kept.contains(it))
+              .flatMap(it -> ErasureCut.citedBy(it).toList())
+              .noneMatch(hash -> kept.stream().anyMatch(it -> it.hash().equals(hash)));
           lowered += cuts.equals(wanted) ? 0 : 1;
           whole += cuts.equals(wanted) ? 1 : 0;
         }

@@ -55,9 +55,14 @@ public final class ErasureCut {
               .filter(it -> isKept.test(it) && !meaningOf(it, kept).equals(meaningOf(it, all)))
               .map(it -> lineOf(it, all))
               .collect(Collectors.toSet());
+      Set<Hash> staying =
+          versions.stream().filter(isKept).map(Message::hash).collect(Collectors.toSet());
       Optional<Message> needed =
           versions.reversed().stream()
-              .filter(it -> !isKept.test(it) && spoiled.contains(lineOf(it, all)))
+              .filter(isKept.negate())
+              .filter(
+                  it ->
+                      spoiled.contains(lineOf(it, all)) || citedBy(it).anyMatch(staying::contains))
               .findFirst();
       if (needed.isEmpty()) {
         return cuts;

@@ -7,8 +7,8 @@ Models that had not written them tried to refute the arguments that a known issu
 
 | Issue | What was overlooked |
 |---|---|
-| [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late. Not built: it would break the promise that no node serves a body once its erasure is saved |
-| An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold. Not built, for the same reason |
+| [An erasure that a lost hold or demotion forbade](what-needs-a-new-format.md#an-erasure-that-a-lost-hold-or-demotion-forbade) | The grace need not be in the log. The leader can put off a new order for a restored part, in `Leadership.obey`, for some weeks after the restore, and the device bring it again. An order from before the restore goes at once. Those bodies are served meanwhile, and a later hold still comes too late. [Tried, and undone](three-attempts-that-were-undone.md): it breaks the promise that no node serves a body once its erasure is saved |
+| An erasure after a second restore, while the keeper is offline | The same wait gives her device those weeks to tell the shard of her hold. Tried, and undone for the same reason |
 | [A revocation that is repeated without `--repeated`](bug-new-restored-authority-repeats-and-returns.md) | The authority cannot know that its disk went back, but it does sign the restore's notice. For some days after one, `revoke` can refuse an older certificate until the operator says whether it is a repeat. That disowns nothing honest. A false answer, or a repeat before the notice, remains. Not built, since no revocation may wait. The command only warns |
 | [A resumed node whose links outlived the rollback](bug-link-outlived-a-resumed-node.md) | Witnesses need not pass on each word. Such a link was silent throughout, and nodes ping ten times a second. So a witness can tell every word to any link that has been silent, before its next answer, in the frame that exists |
 
@@ -16,7 +16,7 @@ Models that had not written them tried to refute the arguments that a known issu
 
 | Issue | The fix, and the check |
 |---|---|
-| [A successor that a second restore displaced](what-needs-a-new-format.md#a-successor-that-a-second-restore-displaced) | Members can be shown it as a marked part, with no new format. Newcomers and erasures do need one |
+| [A successor that a second restore displaced](what-needs-a-new-format.md#a-successor-that-a-second-restore-displaced) | Members can be shown it as a marked part, with no new format. Newcomers and erasures do need one. Listing it, unmarked, was [tried and undone](three-attempts-that-were-undone.md#listing-a-displaced-successor) |
 | [A copy repeats an erased message](what-needs-a-new-format.md#a-copy-of-a-folder-repeats-an-erased-message) | Sound that the copy cannot tell. But it knows that it has met erased entries of its own, and could hold back callers' ids until its operator lets it go on. That stops a feed, though not for good |
 | [A cancelled founding](what-needs-a-new-format.md#a-cancelled-founding-and-a-disk-that-is-rolled-back) | Sound that an offline refusal cannot be kept. A refusal that waits for a connection can, with a conversation of one or a new record |
 | [A forgery through a node that is cut off](bug-forgery-breaks-a-chain.md) | That node could refuse too. Only wards with a revocation that it lacks would wait. Sound for a node that lies |

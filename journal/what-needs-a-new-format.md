@@ -1,6 +1,6 @@
 # Restores, keys and revocations: what needs a new format
 
-Each of these is a known issue with a test that is expected to fail. For each, this gives why today's messages cannot mend it, and a design that could. **None of the designs was built or run.**
+Each of these is a known issue with a test that is expected to fail. For each, this gives why today's messages cannot mend it, and a design that could. **None of the designs was built or run,** though [three shortcuts](three-attempts-that-were-undone.md) were.
 The arguments compare histories in which some party holds the same bytes, and must act differently.
 
 ## A send of unknown fate
@@ -56,7 +56,7 @@ The first successor, A, is lost with the witnesses. Members found B. When A retu
 **Design.** B becomes A's successor: old, A, B. That is the order in which they were written, and nobody has to move. A's changes of members are repeated in B as lost ones.
 But a shard admits a newcomer, obeys an erasure and keeps a hold only on a line of foundings that leads to its part, and B's founding names the old part. An export is linked in the same way. So B needs an entry that adopts A, which those proofs then carry.
 
-Listing the displaced part in each device's history needs no format. But newcomers could not read it, `erase` would miss it, and about thirty readers of the parts take each to name the one before. It was not built.
+Listing the displaced part in each device's history needs no format. But newcomers could not read it, `erase` would miss it, and about thirty readers of the parts take each to name the one before. [A prototype](three-attempts-that-were-undone.md#listing-a-displaced-successor) showed the first of those.
 
 ## What only a witness's date could settle
 

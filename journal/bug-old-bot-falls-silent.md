@@ -17,3 +17,8 @@ A node cannot tell a bot from the app, so both count. A browser, whose frames ar
 
 A node counts each dial by a program that is below the level, and names its user in the log once an hour. `ChainmailProgramShutOut` fires on that. The bot of 0.4.0 itself stays silent, since that code is released.
 `RaisingTheLevelIT` shows that `pipe` and `read --follow` of 0.5.0 end at level 3 and say why, and that the log has the user. `alerts.test.yml` has the alert.
+
+## A test of what is left
+
+`known-issues/old-bot-falls-silent.py` starts the real `pipe` of 0.4.0 after the rise. It prints nothing for a minute, and without the rise it prints the message. A `read --follow` that is started then does print the node's reason, once, after 15 s.
+0.4.0 was read again for a way from the servers' side. Its `pipe` ends only for a revocation, a full disk or a fault of its own, and none of those is true.

@@ -79,8 +79,7 @@ function queueUp(steal = false) {
     .catch(() => signal.aborted || part === "waiting" || queueUp());
 }
 
-/** Not at a shared PC, where the other worker could wake up in the next user's stay. */
-const mayTakeOver = () => part === "waiting" && !turn.signal.aborted && !document.hidden && !isSharedPc();
+const reliesOnAnother = () => part === "waiting" && !turn.signal.aborted && !document.hidden;
 
 /** @returns {Promise<boolean>} */
 const isStartingElsewhere = () =>
@@ -91,8 +90,13 @@ const isStartingElsewhere = () =>
   });
 
 async function takeOverIfSilent() {
-  const isSilent = mayTakeOver() && !(await findDevice()) && !(await Promise.race([findDevice(), isStartingElsewhere()]));
-  if (isSilent && mayTakeOver()) queueUp(true);
+  const isSilent = reliesOnAnother() && !(await findDevice()) && !(await Promise.race([findDevice(), isStartingElsewhere()]));
+  if (isSilent && reliesOnAnother()) {
+    // The page then says that nothing runs. A new worker may not start while that tab is there.
+    abandonCalls();
+    // At a shared PC the other worker could wake up in the next user's stay.
+    if (!isSharedPc()) queueUp(true);
+  }
   setTimeout(takeOverIfSilent, LOOK_MS);
 }
 

@@ -397,6 +397,18 @@ class BrowserDeviceTest extends BrowserTest {
     assertThat(front.saved("Yes")).isVisible();
   }
 
+  @Test
+  void aTabThatCannotStartAWorkerInItsPlaceSaysThatNothingRuns() throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+    // Its script comes from the service worker, which can be in the process that has stopped.
+    front.page().evaluate("void (Worker = class { postMessage() {} terminate() {} })");
+
+    behind.page().workers().getFirst().evaluate(STAND_STILL);
+
+    assertThat(front.page().getByText("not running in this browser")).isVisible();
+  }
+
   /** As in a browser that gives no notice. */
   private static void hideWithoutFreezing(Tab tab) {
     tab.page().evaluate("delete Document.prototype.onfreeze");

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.options.FilePayload;
+import com.microsoft.playwright.Worker;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -230,6 +231,27 @@ class SharedPcTest extends BrowserTest {
     assertThat(pc.saved("Back again")).isVisible();
 
     assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
+  }
+
+  @Test
+  void aSecondTabSaysThatNothingRunsWhileTheFirstIsStopped() {
+    Tab second = pc.another(site.address()).open("Triage");
+    Worker first = pc.page().workers().getFirst();
+
+    first.evaluate(
+        """
+        () => {
+          const post = BroadcastChannel.prototype.postMessage;
+          BroadcastChannel.prototype.postMessage = () => {};
+          self.wake = () => void (BroadcastChannel.prototype.postMessage = post);
+        }
+        """);
+    oscar.say(ward, "Anyone there?");
+
+    assertThat(second.page().getByText("not running in this browser")).isVisible();
+    assertThat(second.page().workers()).isEmpty();
+    first.evaluate("wake()");
+    assertThat(second.saved("Anyone there?")).isVisible();
   }
 
   @Test

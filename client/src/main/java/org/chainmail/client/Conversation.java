@@ -2,6 +2,7 @@ package org.chainmail.client;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -76,9 +77,19 @@ public final class Conversation
   @Override
   public Send send(Payload payload, SendOptions options) {
     Payload copy = new Payload(payload.type(), payload.bytes().clone());
+    long calledAt = System.nanoTime();
     return issue(
         options.id().orElseGet(SendId::random),
-        (core, send, watcher) -> core.send(copy, options.withId(send), watcher));
+        (core, send, watcher) ->
+            core.send(copy, agedSince(calledAt, options).withId(send), watcher));
+  }
+
+  /** So that a wait for the device's thread does not make it seem written after the next one. */
+  private static SendOptions agedSince(long nanos, SendOptions options) {
+    Duration age = options.age().plusNanos(System.nanoTime() - nanos);
+    return options.age().isPositive() && age.compareTo(options.expiry()) < 0
+        ? options.withAge(age)
+        : options;
   }
 
   /**

@@ -20,7 +20,7 @@ import org.chainmail.protocol.UserId;
  *     this otherwise later, which changes the conversation
  * @param arrival when it reached this device, unless that bears out its time of writing
  * @param cameAtOnce whether this device is sure that it had it within two minutes of that time
- * @param overtakenBy a message that its author wrote later on another device, and that landed first
+ * @param overtakenBy a message that its author wrote later, and that landed first
  * @param crossedOnlyErased whether all that it crossed is erased, and so may have been remarks
  * @param completion its content with what it keeps from versions that its device did not know of
  */

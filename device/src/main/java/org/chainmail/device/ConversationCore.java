@@ -172,8 +172,8 @@ public final class ConversationCore {
     Correcting correcting = new Correcting(this, parts, this::reading);
     Content draft = Content.draftIn(given).orElse(null);
     if (draft != null) {
-      return requiring(correcting.conditionsOf(draft))
-          .post(correcting.written(draft, List.of()).toPayload(), options, watcher);
+      return requiring(correcting.conditionsOf(draft, options))
+          .post(correcting.written(draft, List.of(), options.age()).toPayload(), options, watcher);
     }
     if (options.skipped().contains(0)) {
       // A feed reads no title, and may name another patient in its text.
@@ -308,7 +308,7 @@ public final class ConversationCore {
       Content draft,
       Function<ConversationId, ConversationReading> readings,
       List<Content> alsoUnsent) {
-    return new Correcting(this, parts, readings).written(draft, alsoUnsent);
+    return new Correcting(this, parts, readings).written(draft, alsoUnsent, Duration.ZERO);
   }
 
   /** For a send that has just been queued, though its author wrote it some time ago. */

@@ -1,18 +1,23 @@
 package org.chainmail.device;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
 import org.chainmail.client.content.Place;
 import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.receiving.Crossings;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 
@@ -22,17 +27,18 @@ record Correcting(
     DeviceParts parts,
     Function<ConversationId, ConversationReading> readings) {
 
-  Content written(Content draft, List<Content> alsoUnsent) {
+  Content written(Content draft, List<Content> alsoUnsent, Duration age) {
     return readings
         .apply(holderOf(draft.corrects().orElseThrow()))
-        .written(draft, Stream.concat(queued().stream(), alsoUnsent.stream()).toList());
+        .written(draft, Stream.concat(queued().stream(), alsoUnsent.stream()).toList(), age);
   }
 
   /**
    * A draft replaces whichever version stands, but must not take on another patient, or undo a
-   * withdrawal, that its device has yet to hear of.
+   * withdrawal, that its device has yet to hear of. Nor may it replace one that was written while
+   * it waited, as for its file.
    */
-  List<Condition> conditionsOf(Content draft) {
+  List<Condition> conditionsOf(Content draft, SendOptions options) {
     Citation cited = draft.corrects().orElseThrow();
     ConversationId holder = holderOf(cited);
     Message version =
@@ -44,6 +50,22 @@ record Correcting(
       return List.of();
     }
     Latest latest = readings.apply(holder).latest(version, queued());
+    if (options.age().isPositive()) {
+      Message standing = latest.standing();
+      if (!standing.hash().equals(version.hash()) && wasWrittenSince(standing, options)) {
+        return List.of(Condition.standing(version, List.of()));
+      }
+      long since = parts.steps.wallMillis() - options.age().toMillis() + Crossings.SLACK_MILLIS;
+      List<Unsent> waiting =
+          pending()
+              .filter(it -> Content.in(it.payload()).filter(latest.unsent()::contains).isPresent())
+              .toList();
+      List<SendId> earlier =
+          waiting.stream().filter(it -> it.writtenAtMillis() <= since).map(Unsent::id).toList();
+      if (earlier.size() < waiting.size()) {
+        return List.of(Condition.standing(standing, earlier));
+      }
+    }
     return Stream.concat(latest.standing().content().stream(), latest.unsent().stream())
         .reduce((_, later) -> later)
         .filter(last -> !last.isWithdrawn())
@@ -51,6 +73,16 @@ record Correcting(
             last -> new Condition.StillAbout(Place.of(version), version.hash(), last.patient()))
         .stream()
         .toList();
+  }
+
+  private boolean wasWrittenSince(Message version, SendOptions draft) {
+    long now = parts.clock.now().hospitalMillis();
+    long written = Math.min(version.atMillis(), version.arrivedAtMillis()) - Crossings.SLACK_MILLIS;
+    boolean isOfFastClock =
+        written > now
+            && version.conversation().equals(conversation.id())
+            && version.index() <= draft.seen().orElse(-1);
+    return written > now - draft.age().toMillis() && !isOfFastClock;
   }
 
   /**
@@ -114,9 +146,11 @@ record Correcting(
   }
 
   private List<Content> queued() {
+    return pending().flatMap(send -> Content.in(send.payload()).stream()).toList();
+  }
+
+  private Stream<Unsent> pending() {
     return conversation.unsent().stream()
-        .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping())
-        .flatMap(send -> Content.in(send.payload()).stream())
-        .toList();
+        .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping());
   }
 }

@@ -59,6 +59,8 @@ record KnownTitle(
 
   /** Failing all that, the first under which she read anything. Empty if she has read nothing. */
   Optional<String> in(List<ConversationId> ward) {
+    Optional<Patient> present =
+        Patient.inTitle(parts.conversations.get(ward.getLast()).state.view().title());
     Optional<String> firstRead = Optional.empty();
     for (ConversationId id : ward.reversed()) {
       ActiveConversation part = parts.conversations.get(id);
@@ -73,6 +75,10 @@ record KnownTitle(
         Optional<String> title = Titles.opened(rename, part.state);
         if (Titles.isOwnTag(step, part.state) || read.apply(id).contains(step.index())) {
           return title;
+        }
+        if (Titles.isOwnRepeat(step, part.state)
+            && title.filter(it -> !Patient.inTitle(it).equals(present)).isPresent()) {
+          return title; // She may have chosen that patient, so no other is hers.
         }
         List<Message> under = messagesIn(left.minus(left.through(step.index())), part);
         if (namePatientOf(title, under)) {

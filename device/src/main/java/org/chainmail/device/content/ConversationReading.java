@@ -1,6 +1,7 @@
 package org.chainmail.device.content;
 
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,11 @@ public class ConversationReading {
    * @param unsent what the user has written that may yet land
    */
   public Content written(Content draft, List<Content> unsent) {
+    return written(draft, unsent, Duration.ZERO);
+  }
+
+  /** The same, for one that its author wrote some time ago. */
+  public Content written(Content draft, List<Content> unsent, Duration age) {
     Summary summary = source.summary();
     long cited = Math.max(summary.oldest(), draft.corrects().orElseThrow().index());
     annotationsSince(cited, summary);
@@ -151,7 +157,7 @@ public class ConversationReading {
       List<PartsRead.Part> later = annotator.parts().later();
       Summary newest = later.isEmpty() ? summary : later.getLast().summary;
       Place head = new Place(newest.id(), Math.max(0, newest.shown()));
-      return annotations.written(draft, me, unsent, head, source.nowMillis());
+      return annotations.written(draft, me, unsent, head, source.nowMillis() - age.toMillis());
     }
   }
 

@@ -137,14 +137,24 @@ public final class Titles {
     if (!step.isDecisionOf(state.user()) || !(step.control() instanceof Control.Rename own)) {
       return false;
     }
-    Optional<String> before = atFounding(state);
+    Optional<Patient> before = before(step, state).flatMap(Patient::inTitle);
+    return !opened(own, state).flatMap(Patient::inTitle).equals(before);
+  }
+
+  /** Whether the user set the title that was there already, which a tag and a rename both can. */
+  public static boolean isOwnRepeat(RosterStep step, ConversationState state) {
+    return step.isDecisionOf(state.user())
+        && step.control() instanceof Control.Rename own
+        && opened(own, state).equals(before(step, state));
+  }
+
+  private static Optional<String> before(RosterStep step, ConversationState state) {
     for (RosterStep earlier : state.view().roster().steps().reversed()) {
       if (earlier.index() < step.index() && earlier.control() instanceof Control.Rename rename) {
-        before = opened(rename, state);
-        break;
+        return opened(rename, state);
       }
     }
-    return !opened(own, state).flatMap(Patient::inTitle).equals(before.flatMap(Patient::inTitle));
+    return atFounding(state);
   }
 
   public static Optional<String> opened(Control.Rename rename, ConversationState state) {

@@ -9,6 +9,7 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.RecentAuthors;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Content#isRemark remark} neither crosses nor is crossed, since it orders nothing.
  */
 public final class Crossings {
+  /** Messages that are dated closer than this may have been written in either order. */
+  public static final long SLACK_MILLIS = 500;
+
   private static final int SCAN_ENTRIES = 16;
 
   /** As in {@link Message}. */
@@ -62,6 +66,9 @@ public final class Crossings {
         letter.isEmpty() || letter.get().isFromFeed()
             ? OptionalLong.empty()
             : writtenLaterElsewhere(stored, letter.get(), crossed);
+    if (overtakenBy.isEmpty() && letter.isPresent()) {
+      overtakenBy = writtenDuringUpload(stored, letter.get());
+    }
     note(stored);
     lastWords.note(stored);
     return new Found(
@@ -90,6 +97,30 @@ public final class Crossings {
                 .flatMap(stored -> state.open(stored.entry()).stream())
                 .anyMatch(later -> later.writtenAtMillis() > letter.writtenAtMillis());
     return isLater ? OptionalLong.of(other) : OptionalLong.empty();
+  }
+
+  /** A device's own messages keep their order, except that one can wait for its file. */
+  private OptionalLong writtenDuringUpload(StoredEntry message, Letter letter) {
+    if (letter.isFromFeed() || Content.chunksIn(letter.payload()).isEmpty()) {
+      return OptionalLong.empty();
+    }
+    Entry entry = message.entry();
+    long from =
+        Math.max(seen(entry, Optional.of(letter)) + 1, message.index() - RecentAuthors.REACH);
+    if (from >= message.index()) {
+      return OptionalLong.empty();
+    }
+    return state.entries(from, message.index() - 1).reversed().stream()
+        .filter(stored -> stored.entry().header().device().equals(entry.header().device()))
+        .filter(this::counts)
+        .filter(
+            stored ->
+                state
+                    .open(stored.entry())
+                    .filter(it -> it.writtenAtMillis() > letter.writtenAtMillis() + SLACK_MILLIS)
+                    .isPresent())
+        .mapToLong(StoredEntry::index)
+        .findFirst();
   }
 
   /** Whether someone else has written since an index. */

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
@@ -433,6 +435,40 @@ class VersionsTest extends RestorableWard {
     assertThat(outcomes.getLast())
         .as("the order of a program that was given only messages")
         .isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+  }
+
+  @Test
+  void anOrderIsNotGivenAnotherPatientThanTheOneWhomItsAuthorTaggedAgain() {
+    Optional<Patient> zed = Optional.of(new Patient("Zed", "9"));
+    tag(ADA);
+    post(nurse, Content.of("admitted"));
+    long seen = held(doctor, "admitted").index();
+    tag(zed.orElseThrow());
+    doctor.run(it -> it.conversation(ward).tag(zed, it.newSendId(), SendWatcher.NONE));
+    settle();
+    tag(ADA);
+
+    post(doctor, ward, Content.of("10 units"), PATIENT.withSeen(seen));
+
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    assertThat(titleKnownFrom(Map.of())).contains("Zed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatLandsAfterLaterWordsOfItsOwnDeviceIsMarked(boolean waited) {
+    post(doctor, Content.of("admitted"));
+    long seen = held(doctor, "admitted").index();
+    post(doctor, Content.of("STOP insulin"));
+
+    post(
+        doctor,
+        ward,
+        Content.of("10 units").with(file("chart")),
+        PATIENT.withSeen(seen).withAge(Duration.ofMinutes(waited ? 5 : 0)));
+
+    assertThat(held(nurse, "10 units").overtakenBy())
+        .isEqualTo(waited ? OptionalLong.of(seen + 1) : OptionalLong.empty());
   }
 
   private void tag(Patient patient) {

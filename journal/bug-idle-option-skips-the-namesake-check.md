@@ -1,6 +1,6 @@
 # An idle option, or a second sync, skipped the check for namesakes
 
-**Found by** a review by a model, as a lead from reading.
+**Found by** a review by a model, as a lead from reading. An independent check by a model showed both on real processes, where the newcomer read the colleague's chat.
 
 **How it showed.** `invite jsmith --name "John Smith" --returning` gave a newcomer an invitation to a colleague's login, though the colleague had never left. So did `--renamed` and `--renumbered`.
 A `sync` that named a row as not invited did invite it when it was run again.

@@ -19,3 +19,4 @@ At first the node too closed the link after five minutes. So the wait stayed if 
 A node holds at most one such link for each witness, and needs no limit. The witness keeps its own, since a thief may have opened many, and a node learns the key from it as it dials again.
 
 **Test.** `SuccessionsTest.aClientKeepsAMutedLink…`, seen to fail first.
+On real processes, a witness was frozen for 320 s across the change, beside a dead one. Without the fix the shard then waited for the dead one, and with it a send was saved. Each was one run.

@@ -12,3 +12,15 @@
 **Cost.** An outsider's refusal in a restored conversation takes one listing of every shard, so it waits while any shard has no leader. If entries are missing, it takes 15 s.
 
 **Tests.** `AddedAfterRestoreTest.oneWhoReturnsIsNotRefusedWhileThePushOfHerSeatIsLate` and `oneWhoseReturnWasLostWaits…` failed without the fix. The run on the real cluster was not repeated.
+
+## After a second restore
+
+An independent check by a model found a third, on real processes. His addition lay in a successor that he did not know of, and a second restore lost it. His send was refused before the restore was announced.
+
+**Cause.** The relay's list of his seats was trusted, though the successor's shard was closed and nothing had been handed back.
+
+**Fix.** In a restored part, a refusal waits while a shard in which the ward may go on is closed with no notice, and until a higher shard's notice is 15 s old. It then asks for the list again.
+
+**Test.** `SendingAfterRestoreTest.oneWhoseReturnASecondRestoreLost…`, seen to fail first.
+
+**Cost.** A real outsider's send waits that long too. An addition that comes back later than that is still too late.

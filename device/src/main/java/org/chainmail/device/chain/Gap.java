@@ -170,7 +170,11 @@ public final class Gap {
   }
 
   public boolean isClosed() {
-    return listings.isClosed(state.id().shard());
+    return isClosed(state.id().shard());
+  }
+
+  public boolean isClosed(int shard) {
+    return listings.isClosed(shard);
   }
 
   public boolean isRolledBack() {

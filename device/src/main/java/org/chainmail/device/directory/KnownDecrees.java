@@ -118,6 +118,11 @@ public final class KnownDecrees {
         : Optional.ofNullable(notices.get(conversation.shard()));
   }
 
+  /** Those of a shard and of the higher ones, to which each restore moves a ward. */
+  public List<RestoreNotice> noticesFrom(int shard) {
+    return notices.values().stream().filter(it -> it.shard() >= shard).toList();
+  }
+
   /** 0 without a restore notice. It changes with each, though several are issued at one time. */
   public long noticesVersion() {
     return notices.values().stream().mapToLong(RestoreNotice::atMillis).sum();

@@ -1,6 +1,7 @@
 package org.chainmail.device.sending;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.RestoreNotice;
 
 /**
  * Refuses the sends of someone who is no member, once it is sure that they have not been added
@@ -63,6 +65,10 @@ final class OutsiderCheck {
       ticket = gap.refresh();
     } else if (events.mayBeSeatedLater()) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
+    } else if (mayALaterPartLackASeat()) {
+      listAskedFor = 0;
+      listedFor = 0;
+      task.in(Outbox.OTHER_PARTS_MILLIS);
     } else if (gap.isAnswered(ticket) && mayHaveSuccessor() && listedFor != ticket) {
       askForList();
     } else if (gap.isAnswered(ticket) && gap.isLevel()) {
@@ -74,6 +80,23 @@ final class OutsiderCheck {
     } else if (gap.isAnswered(ticket) && gap.isCurrent() && state.isRestored()) {
       awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()), diversion);
     }
+  }
+
+  /** A further restore may have lost it, and members hand back only after that one's notice. */
+  private boolean mayALaterPartLackASeat() {
+    if (!state.isRestored()) {
+      return false;
+    }
+    int own = state.id().shard();
+    long now = state.steps().wallMillis();
+    List<RestoreNotice> notices = state.parts().decrees().noticesFrom(own);
+    return notices.stream()
+            .map(RestoreNotice::successorShard)
+            .filter(gap::isClosed)
+            .anyMatch(shard -> notices.stream().noneMatch(it -> it.shard() == shard))
+        || notices.stream()
+            .filter(it -> it.shard() > own)
+            .anyMatch(it -> Math.abs(now - it.atMillis()) < Intake.OVERDUE_MILLIS);
   }
 
   private boolean mayHaveSuccessor() {

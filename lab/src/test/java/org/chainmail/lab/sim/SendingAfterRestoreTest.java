@@ -102,6 +102,26 @@ class SendingAfterRestoreTest extends DisasterWard {
         .isEqualTo(returns ? List.of("give dose", "stop dose") : List.of("stop dose"));
   }
 
+  @Test
+  void oneWhoseReturnASecondRestoreLostFromTheSuccessorIsNotRefusedMeanwhile() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    restoreAndGoOn();
+    switchOff(nurse);
+    List<Long> backup = relay.backUp();
+    Control back = new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false)));
+    assertThat(outcomeOf(sister, back)).isInstanceOf(Outcome.Saved.class);
+    loseAllSince(backup);
+    nurse.start();
+    settle();
+
+    SendId id = queue(nurse, "stop the drip");
+    settle();
+    resume();
+    world.runFor(SOON);
+
+    assertThat(fateOf(nurse, id)).as("a member's send").isInstanceOf(Outcome.Saved.class);
+  }
+
   private SendId sentIntoARestoreOfABusyWard(boolean reached) {
     List<Long> backup = relay.backUp();
     List<Runnable> cuts =

@@ -65,3 +65,18 @@ The silent bot of 0.4.0 breaks a promise, and a script could show it on the real
 | `ContinuousBackupTest`, the seeded test | Weaker: it took `branched` at any step, so a false one passed. It now takes that only after the rehearsal |
 | The checker's rule for `CORRECTED_SINCE` | No excuse. It works out from the record whether the refusal was due, and `PromiseTest` has refusals that it rejects. No rule says that one must be refused: `AsWrittenTest` does |
 | `BrowserDeviceTest`, a suspended tab | The 20 s only ended an expected failure, and as a bound would assert a speed. The takeover must come within the usual 60 s, so no test holds the manual's "about 15 s" |
+
+## A third review
+
+**Checked by** a third model, which had written none of these.
+
+| Test | Verdict |
+|---|---|
+| `ListSlipsTest`, a login alone | It asks less: two refusals became an invitation that says whose it is. The old cases were wrong, since they refused `invite alice --qr` of 0.5.0's manual. Each doubtful case with a name, a number or `--service` stays. The newcomer who is invited with no name is a known issue |
+| `RestoreTest` and `RulingAfterRestoreTest`, false foundings | Weaker. They had to claim an order of service to be saved at all, but listed the founder first, so members refused them for that alone. With the check of rights taken out, `RestoreTest` and the case of a false admin still passed. They now list the true order, and both fail without that check |
+| `AddedAfterRestoreTest`, a stranger's founding | As strict, since one seat has no order. It now also asks that her founding is saved, or it would pass for nothing |
+| `HoldsAfterRestoreTest`, an admin's own successor | As strict. Its seats are in the true order, and it asks that her founding and her order are saved |
+| `UndatedEntriesTest`, an honest erasure | Right for level 3, whose leaders lodge by the code that the simulation calls. But the old steps still hold below that level, and the README's line had lost its test. They are back, as a known issue. No test on real nodes loses a lodged order to erase |
+| The script in which an extract named the wrong patient | As strict. Today's device refuses its stale correction, so 0.5.0 now makes the history, and the verdict is unchanged. It passes, and fails with the wrong patient if 0.5.0 does the extract and the audit too |
+
+The README's ward that splits after a restore had only tests that ask for the warning. `OneSuccessorTest` now has one that is expected to fail.

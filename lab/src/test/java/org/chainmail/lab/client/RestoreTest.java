@@ -592,9 +592,10 @@ class RestoreTest {
               summary(eve, ward).restore(),
               Control.Predecessor.Terms.NONE,
               true);
+      // In the true order of service, or that alone would give the founding away.
       List<Control.Seat> seats =
-          List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false))
-              .subList(0, seatsAdmin ? 2 : 1);
+          List.of(new Control.Seat(admin.user(), false), new Control.Seat(eve.user(), true))
+              .subList(seatsAdmin ? 0 : 1, 2);
       saved(get(eve.found(new NewConversation("Ward 11", seats, Optional.of(cited)))));
       ward.send("who is there?", PATIENT);
       eventually(() -> summary(admin, ward).status().waitingFor().contains(Status.Wait.SUCCESSOR));

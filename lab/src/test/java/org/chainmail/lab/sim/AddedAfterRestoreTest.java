@@ -526,8 +526,10 @@ class AddedAfterRestoreTest extends DisasterWard {
                     old.restore(),
                     Control.Predecessor.Terms.NONE,
                     true)));
-    stranger.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
+    outcomes.clear();
+    stranger.run(it -> it.found(hers, it.newSendId(), noted()));
     settle();
+    assertThat(outcomes).as("her founding").singleElement().isInstanceOf(Outcome.Saved.class);
     Control seating =
         new Control.Members(List.of(), List.of(new Control.Seat(friend.user(), false)));
     for (ConversationId id : stranger.recorder().heardOf()) {

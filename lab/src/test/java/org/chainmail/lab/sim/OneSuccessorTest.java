@@ -138,6 +138,26 @@ class OneSuccessorTest extends DisasterWard {
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
   }
 
+  @Test
+  @KnownIssue(failsAt = "the conversations that take messages")
+  void halvesWithOtherMembersDoNotBothTakeMessages() {
+    ConversationId byHand = splitWithANewcomerWhoWrites(enrol("porter"));
+    outcomes.clear();
+
+    post(sister, byHand, Content.of("give dose"), PATIENT);
+    post(doctor, Content.of("stop dose"));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).hasSize(2);
+    assertThat(
+            outcomes.stream()
+                .filter(Outcome.Saved.class::isInstance)
+                .map(saved -> ((Outcome.Saved) saved).receipt().conversation())
+                .distinct())
+        .as("the conversations that take messages")
+        .hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void halvesWithOtherMembersBothGoOnAndWarnUntilOneIsRetired(boolean retiresHers) {

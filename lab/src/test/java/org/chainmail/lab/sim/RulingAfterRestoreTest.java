@@ -232,13 +232,14 @@ class RulingAfterRestoreTest extends DisasterWard {
     outcomes.clear();
     restore(relay.backUp());
     Summary old = summaryOn(nurse, ward);
+    // In the true order of service, or that alone would give the founding away.
     List<Control.Seat> seats =
-        List.of(new Control.Seat(nurse.user(), true), new Control.Seat(doctor.user(), false));
+        List.of(new Control.Seat(doctor.user(), false), new Control.Seat(nurse.user(), true));
     Head cited = how == Spoiling.AN_ENTRY_THAT_NEVER_WAS ? new Head(999, Hash.ZERO) : old.head();
     NewConversation hers =
         new NewConversation(
             "Ward 7",
-            how == Spoiling.HERSELF_ALONE ? seats.subList(0, 1) : seats,
+            how == Spoiling.HERSELF_ALONE ? seats.subList(1, 2) : seats,
             Optional.of(
                 new Control.Predecessor(
                     ward, cited, Hash.ZERO, old.restore(), Control.Predecessor.Terms.NONE, true)));

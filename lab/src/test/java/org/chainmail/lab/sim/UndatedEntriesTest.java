@@ -95,6 +95,22 @@ class UndatedEntriesTest extends DisasterWard {
         .isEmpty();
   }
 
+  /** This leader lodges nothing, as none does below level 3. */
+  @Test
+  @KnownIssue(failsAt = "the alarms over an honest relay")
+  void norDoesItIfNoWitnessHeardOfIt() {
+    send(sister, "evidence");
+    lose(new Control.Erase(held(sister, "evidence").index() + 1), Witnesses.WERE_CUT_OFF);
+
+    SimulatedDevice tablet = enrol("nurse");
+    tablet.machine().shiftClock(Duration.ofDays(8).toMillis());
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(tablet, ward).status().alarms())
+        .as("the alarms over an honest relay")
+        .isEmpty();
+  }
+
   @Test
   void anOrderThatOnlyTheLeaderLodgedDoesNotDisplaceOneWithItsGrounds() {
     relay.lodgeWith(site.witnesses().getFirst());

@@ -17,4 +17,4 @@ In the first two a commit waited at most 250 ms for the witnesses, and seconds i
 
 **Not shown.** The runs with a million devices and with nodes of 0.4.0 were not repeated. Nothing was changed, so there is no test.
 
-[Later runs](large-runs-on-one-machine.md#devices-that-thought-themselves-up-to-date) also checked each device's word that it had caught up.
+[Later runs](large-runs-on-one-machine.md#devices-that-thought-themselves-up-to-date) bore the cause out: 9,119 deliveries that would have had the label all came.

@@ -4,6 +4,6 @@
 
 **Cause.** A result's own status outranked its report's.
 
-**Fix.** A corrected report may replace whatever came before it.
+**Fix.** A corrected report may replace whatever came before it. A pending line [only puts a value in doubt](bug-hl7-pending-line-strikes-a-value.md).
 
 **Test.** `WhatAReportReplacesTest`.

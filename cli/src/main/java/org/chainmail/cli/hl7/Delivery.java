@@ -45,6 +45,7 @@ final class Delivery {
   private final Board target;
   private final Map<ConversationId, Board> boards = new LinkedHashMap<>();
   private final Map<Piece, String> words = new HashMap<>();
+  private final Map<Piece, String> struck = new HashMap<>();
 
   /** A report that no ward was shown replaces nothing, since nobody has its words. */
   private final Set<Hash> counted = new HashSet<>();
@@ -117,7 +118,7 @@ final class Delivery {
     } catch (Rejection _) {
       knowsEveryWard = false;
     }
-    Standing standing = new Standing(reports, words);
+    Standing standing = new Standing(reports, words, struck);
     if (unknown.isEmpty() || wasPostedBefore(standing)) {
       return standing;
     }
@@ -125,9 +126,9 @@ final class Delivery {
       words.keySet().removeIf(it -> !it.report().equals(arriving.id()));
       for (Board board : boards.values()) {
         board.shown.removeAll(overtaken.keySet());
-        board.shown.forEach(this::takeWordsOf);
+        board.shown.forEach(it -> takeWordsOf(it, words));
       }
-      standing = new Standing(reports, words);
+      standing = new Standing(reports, words, struck);
     }
     for (Post post : unknown) {
       for (Report report : reports) {
@@ -173,6 +174,7 @@ final class Delivery {
           if (saved.text().isPresent()) {
             Shown message = new Shown(posting, version, saved.text().get());
             see(board, message);
+            recallWhatItStruck(message);
             saved
                 .correction()
                 .filter(forgotten::isForgotten)
@@ -188,10 +190,24 @@ final class Delivery {
 
   private void see(Board board, Shown message) {
     board.shown.add(message);
-    takeWordsOf(message);
+    takeWordsOf(message, words);
   }
 
-  private void takeWordsOf(Shown message) {
+  /** Without its number, a corrected sample could be a copy of any other in its series. */
+  private void recallWhatItStruck(Shown message) throws InterruptedException {
+    for (Version version : message.posting().versions()) {
+      try {
+        if (!version.equals(message.version())
+            && chat.fateOf(version.send()) instanceof Fate.Saved saved) {
+          saved.text().ifPresent(it -> takeWordsOf(new Shown(message.posting(), version, it), struck));
+        }
+      } catch (Rejection _) {
+        // That costs only a doubt, and must not hold up a result.
+      }
+    }
+  }
+
+  private static void takeWordsOf(Shown message, Map<Piece, String> words) {
     message
         .version()
         .layout()

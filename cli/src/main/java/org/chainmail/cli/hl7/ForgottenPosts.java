@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -136,9 +137,24 @@ public final class ForgottenPosts {
     }
     return isSameTest
         && (own.taken().isEmpty() || other.taken().isEmpty() || own.taken().equals(other.taken()))
-        && !alike.stream()
-            .flatMap(it -> ResultReader.readingIn(it).lines())
-            .allMatch(lines::contains);
+        && !areRepeatedIn(lines, alike);
+  }
+
+  /** Results of one name must keep their order, since nothing else here tells them apart. */
+  private static boolean areRepeatedIn(List<String> lines, List<String> results) {
+    Map<String, Integer> next = new HashMap<>();
+    for (String result : results) {
+      String name = result.substring(0, result.indexOf(": "));
+      for (String line : ResultReader.readingIn(result).lines().toList()) {
+        int from = next.getOrDefault(name, 0);
+        int skipped = lines.subList(from, lines.size()).indexOf(line);
+        if (skipped < 0) {
+          return false;
+        }
+        next.put(name, from + skipped + 1);
+      }
+    }
+    return true;
   }
 
   private static boolean haveOneName(String result, String line) {

@@ -52,6 +52,11 @@ record Names(List<Name> all) {
         Stream.concat(all.stream(), more.all.stream()).distinct().limit(MOST).toList());
   }
 
+  Names from(String issuer) {
+    long number = numberOf(issuer);
+    return new Names(all.stream().filter(it -> it.issuer == number).toList());
+  }
+
   boolean has(String identifier) {
     long value = numberOf(identifier);
     return all.stream().anyMatch(it -> it.value == value);

@@ -65,9 +65,7 @@ record Order(
     boolean isOtherTime = taken.with(other.taken) == DIFFERENT;
     // Some laboratories pad a time's seconds, and give them only later.
     boolean isOtherSample =
-        (isOtherTime && !taken.sharesAnyWith(other.taken))
-            || Streams.zip(sample.stream(), other.sample.stream(), Names::with)
-                .anyMatch(DIFFERENT::equals);
+        (isOtherTime && !taken.sharesAnyWith(other.taken)) || hasAnotherSpecimenThan(other);
     Agreement placers = placer.with(other.placer);
     return switch (filler.with(other.filler)) {
       case SAME -> isOtherSample || isOtherTime ? UNKNOWN : SAME;
@@ -75,6 +73,11 @@ record Order(
           isOtherSample ? DIFFERENT : isOtherTime && placers == SAME ? UNKNOWN : placers;
       case DIFFERENT -> DIFFERENT;
     };
+  }
+
+  boolean hasAnotherSpecimenThan(Order other) {
+    return Streams.zip(sample.stream(), other.sample.stream(), Names::with)
+        .anyMatch(DIFFERENT::equals);
   }
 
   List<Long> patientKeys() {

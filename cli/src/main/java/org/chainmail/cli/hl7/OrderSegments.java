@@ -129,8 +129,30 @@ record OrderSegments(
     if (!cancellations.isEmpty() || patient.fields.name().equals("PID")) {
       requireAPatient(patient.fields);
     }
+    spreadCancellations(
+        orders, segments.stream().filter(it -> it.name().equals("ORC") && cancels(it)).toList());
     orders.addAll(cancellations);
     return orders;
+  }
+
+  /** Some senders give one ORC for all the requests of an order. */
+  private static void spreadCancellations(List<OrderSegments> orders, List<Fields> controls) {
+    for (int i = 0; i < orders.size(); i++) {
+      OrderSegments order = orders.get(i);
+      Fields request = order.request.fields;
+      boolean hasStatus = !request.get(25).isEmpty();
+      if (order.control.isPresent() || (hasStatus && !order.results.isEmpty())) {
+        continue;
+      }
+      Optional<Fields> control =
+          controls.stream()
+              .filter(it -> sharesANumber(it, request) && !namesAnother(it, request))
+              .findFirst();
+      if (i > 0 && !hasANumber(request) && !hasStatus && order.results.isEmpty()) {
+        control = orders.get(i - 1).control.filter(OrderSegments::cancels);
+      }
+      orders.set(i, control.map(order::under).orElse(order));
+    }
   }
 
   /** An order that has an ORC takes a second only if that cancels it, and by no other number. */

@@ -1,6 +1,7 @@
 package org.chainmail.cli.hl7;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 
@@ -54,6 +55,13 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
       boolean isProse) {
     static final Subject NONE =
         new Subject(Names.NONE, Names.NONE, Names.NONE, Names.NONE, 0, false, false);
+    static final String SPECIMEN = "specimen";
+    static final String SITE = "site";
+
+    boolean isFromElsewhereThan(Subject other) {
+      return Stream.of(SPECIMEN, SITE)
+          .anyMatch(it -> taken.from(it).with(other.taken.from(it)) == Names.Agreement.DIFFERENT);
+    }
   }
 
   static Result read(Decoder in) {

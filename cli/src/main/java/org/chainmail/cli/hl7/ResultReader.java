@@ -5,6 +5,7 @@ import static org.chainmail.cli.hl7.Phrases.bracketed;
 import static org.chainmail.cli.hl7.Phrases.firstOf;
 import static org.chainmail.cli.hl7.Phrases.joined;
 
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,8 @@ final class ResultReader {
   private static final Pattern BETWEEN_FLAGS = Pattern.compile("[,;&]\\s*|(?<=^\\w{1,2}) ");
   private static final Pattern AFTER_THE_READING =
       Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
+  private static final Pattern WHERE_FROM =
+      Pattern.compile(" \\(([^()]*?)(?:(?:, )?specimen ([^()]*?))?(?:(?:, )?group ([^()]*))?\\)$");
   private static final String NOTE = "\n  Note: ";
   private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*(\\d+(\\.\\d+)?)");
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
@@ -57,6 +60,23 @@ final class ResultReader {
   /** A result's words without its time, status and notes. */
   static String readingIn(String words) {
     return AFTER_THE_READING.matcher(words).replaceFirst("");
+  }
+
+  /** Also without its site, specimen and group, which a value's own brackets may look like. */
+  static String readingIn(String words, Result.Subject subject) {
+    String reading = readingIn(words);
+    Matcher from = WHERE_FROM.matcher(reading);
+    boolean isOwn =
+        from.find()
+            && Stream.of(from.group(1), from.group(2))
+                .allMatch(it -> Strings.isNullOrEmpty(it) || subject.taken().has(it))
+            && (from.group(3) == null || subject.group().has(from.group(3)));
+    return isOwn ? reading.substring(0, from.start()) : reading;
+  }
+
+  static boolean saysCorrected(String words) {
+    Matcher end = AFTER_THE_READING.matcher(words);
+    return end.find() && " corrected".equals(end.group(2));
   }
 
   boolean corrects() {
@@ -129,7 +149,7 @@ final class ResultReader {
             code.isEmpty() ? Names.of("unnamed") : code,
             Names.of(result.first(3).get(2)),
             Names.of(group()),
-            Times.names(stamp).and(Names.of(specimen, "specimen")).and(Names.of(site(), "site")),
+            Times.names(stamp).and(Names.of(specimen, Result.Subject.SPECIMEN)).and(Names.of(site(), Result.Subject.SITE)),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
             oldCode.size() > 1,
             isProse()),

@@ -68,17 +68,32 @@ final class Standing {
 
   private record Twins(Hash message, Order order, Subject subject) {}
 
+  private record Reading(Hash message, String value) {}
+
+  private record Line(Hash message, Names code, Names group) {
+    static Line of(Entry entry, Report in) {
+      return new Line(in.message(), entry.result.subject().code(), entry.result.subject().group());
+    }
+  }
+
   /**
    * One result.
    *
    * @param twins how many results of its message nothing tells from it, with itself
    * @param allies how many of those have its effect
+   * @param place how many of those come before it
    */
-  private record Entry(Report report, Result result, Piece piece, int twins, int allies) {}
+  private record Entry(Report report, Result result, Piece piece, int twins, int allies, int place) {}
 
   private final Map<Piece, String> values = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
   private final Map<Piece, String> notes = new HashMap<>();
+  private final ListMultimap<Reading, Entry> byReading = ArrayListMultimap.create();
+  private final ListMultimap<Twins, Entry> byTwins = ArrayListMultimap.create();
+  private final Set<Line> lines = new HashSet<>();
+
+  /** The lines of each report that say of themselves that they correct or void something. */
+  private final SetMultimap<Hash, Piece> corrections = HashMultimap.create();
 
   /** The stage to which a later line without a value has raised a result. */
   private final Map<Piece, Stage> confirmed = new HashMap<>();
@@ -91,13 +106,21 @@ final class Standing {
   private final ListMultimap<Hash, Entry> byMessage = ArrayListMultimap.create();
   private final List<Report> reports;
 
-  /** Some words may be missing. They only tell a repeated value from another. */
-  Standing(Collection<Report> all, Map<Piece, String> words) {
+  private final Map<Piece, String> struck;
+
+  /**
+   * Some words may be missing. They only tell a repeated value from another.
+   *
+   * @param struck the words of results that are no longer shown
+   */
+  Standing(Collection<Report> all, Map<Piece, String> words, Map<Piece, String> struck) {
+    this.struck = struck;
     reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
-    words.forEach((piece, text) -> values.put(piece, ResultReader.readingIn(text)));
-    words.forEach((piece, text) -> notes.put(piece, ResultReader.notesInPlaceOfANumber(text)));
-    values.forEach((piece, value) -> valuesIn.put(piece.report(), value));
     List<Entry> entries = entries();
+    entries.stream()
+        .filter(it -> words.containsKey(it.piece))
+        .forEach(it -> read(it, words.getOrDefault(it.piece, "")));
+    entries.forEach(it -> lines.add(Line.of(it, it.report)));
     entries.stream().filter(it -> it.result.critical()).forEach(it -> critical.add(it.piece));
     entries.forEach(it -> byMessage.put(it.report.message(), it));
     weighEach(entries, this::replace);
@@ -159,6 +182,17 @@ final class Standing {
     return !later.isImported()
         && Report.OLDEST_FIRST.compare(earlier, later) < 0
         && later.facts().order().with(earlier.facts().order()) == SAME;
+  }
+
+  private void read(Entry entry, String words) {
+    String value = ResultReader.readingIn(words, entry.result.subject());
+    values.put(entry.piece, value);
+    valuesIn.put(entry.report.id(), value);
+    byReading.put(new Reading(entry.report.message(), value), entry);
+    notes.put(entry.piece, ResultReader.notesInPlaceOfANumber(words));
+    if (ResultReader.saysCorrected(words) || entry.result.effect() == Effect.VOIDS) {
+      corrections.put(entry.report.id(), entry.piece);
+    }
   }
 
   /** Gives each result that can replace another, with what it does to those before it. */
@@ -234,14 +268,33 @@ final class Standing {
         });
   }
 
-  /** That it certainly names some results does not clear another, which may be a copy of them. */
+  /**
+   * Doubt is the default. That it certainly names some results does not clear another, which may be
+   * a copy of them.
+   */
   private boolean castsDoubt(Entry later, Bearing bearing, Entry earlier, List<Entry> named) {
     return switch (bearing) {
       case MAY_BE_MEANT -> !hasReplaced.contains(later.piece) || !isApart(earlier, later, named);
       case MAY_CONTRADICT ->
-          named.stream().anyMatch(it -> repeats(it, earlier)) && !isApart(earlier, later, named);
+          stands(later.piece)
+              && (!continuesASeries(later, earlier)
+                  || named.stream().anyMatch(it -> repeats(it, earlier)))
+              && !isApart(earlier, later, named)
+              && !isListedBeside(earlier, Kind.of(later));
       default -> true;
     };
+  }
+
+  /** A correction that found nothing to replace may have moved the time of any sample. */
+  private boolean continuesASeries(Entry later, Entry earlier) {
+    String value = values.getOrDefault(later.piece, "");
+    String before = values.getOrDefault(earlier.piece, "");
+    return (earlier.result.stage() != Stage.CORRECTED || hasReplaced.contains(earlier.piece))
+        && (Times.differ(orderOf(later).taken(), orderOf(earlier).taken())
+            || Times.differ(later.result.subject().taken(), earlier.result.subject().taken()))
+        && (ResultReader.numbersDiffer(value, before)
+            || (ResultReader.isANumber(value)
+                && value.equals(before)));
   }
 
   /** Only the laboratory can show that they are two things, as by listing them side by side. */
@@ -261,7 +314,7 @@ final class Standing {
             .filter(it -> it.result.stage() == Stage.FINAL)
             .anyMatch(it -> it.result.subject().taken().with(taken) == DIFFERENT)
         && named.stream()
-            .map(it -> values.getOrDefault(it.piece, ""))
+            .map(it -> values.getOrDefault(it.piece, struck.getOrDefault(it.piece, "")))
             .allMatch(it -> ResultReader.numbersDiffer(it, values.getOrDefault(earlier.piece, "")));
   }
 
@@ -274,7 +327,8 @@ final class Standing {
   /** Two orders of one message may each give the same result. */
   private boolean areSideBySide(Entry one, Entry other) {
     return one.report.id().equals(other.report.id())
-        || (one.report.message().equals(other.report.message()) && !repeats(one, other));
+        || (one.report.message().equals(other.report.message()) 
+            && (!repeats(one, other) || isFromElsewhere(one, other)));
   }
 
   /** What replaced them has been withdrawn or erased, and so cannot be shown in their place. */
@@ -299,20 +353,23 @@ final class Standing {
             || rise > 0
             || (rise == 0 && later.result.stage() != Stage.FINAL);
     if (subject == DIFFERENT) {
-      return mayReplace && areLinesOfOneText(later.result.subject(), earlier.result.subject())
+      return areLinesOfOneText(later.result.subject(), earlier.result.subject())
+              && (mayReplace || leavesOut(later, earlier))
           ? Bearing.IS_ONE_OF_SEVERAL
           : Bearing.NONE;
     }
     boolean isCertain = order == SAME && subject == SAME;
     if (!mayReplace) {
-      if (!differs(later, earlier)) {
+      if (!differs(later, earlier) || isAccountedFor(later, earlier)) {
         return Bearing.NONE;
       }
       return isCertain ? Bearing.CONTRADICTS : Bearing.MAY_CONTRADICT;
     }
     if (!isCertain
         || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
-      return repeats(later, earlier) ? Bearing.NONE : Bearing.MAY_BE_MEANT;
+      return repeats(later, earlier) && !describesAnew(later, earlier)
+          ? Bearing.NONE
+          : Bearing.MAY_BE_MEANT;
     }
     boolean mayLeaveAnAddendum =
         earlier.result.effect() == Effect.APPENDS
@@ -322,11 +379,12 @@ final class Standing {
         : Bearing.IS_ONE_OF_SEVERAL;
   }
 
-  /** An empty line, or prose under the code of a measurement, need not be meant as a new value. */
+  /** An empty or pending line, or prose under a measurement's code, need not be a new value. */
   private static boolean mayOnlyComment(Result later, Result earlier, String reading) {
     return earlier.effect() == Effect.GIVES_A_VALUE
         && earlier.stage() != Stage.AWAITED
         && (later.effect() == Effect.GIVES_NO_VALUE
+            || later.stage() == Stage.AWAITED
             || (later.effect() == Effect.GIVES_A_VALUE
                 && later.subject().isProse()
                 && !earlier.subject().isProse()
@@ -345,6 +403,14 @@ final class Standing {
   /** Their groups may only number them, so a shorter text may be meant to replace them all. */
   private static boolean areLinesOfOneText(Subject later, Subject earlier) {
     return later.isProse() && earlier.isProse() && later.code().with(earlier.code()) == SAME;
+  }
+
+  /** It begins the text again, and its message lacks that line. */
+  private boolean leavesOut(Entry later, Entry earlier) {
+    return lines.contains(Line.of(later, earlier.report))
+        && !lines.contains(Line.of(earlier, later.report))
+        && later.result.stage() != Stage.AWAITED
+        && earlier.result.effect().isAResult();
   }
 
   private static Agreement agreement(Subject later, Subject earlier) {
@@ -385,8 +451,58 @@ final class Standing {
         && !earlier.result.effect().leavesAll()
         && values.containsKey(earlier.piece)
         && values.containsKey(later.piece)
-        && (!valuesIn.containsEntry(earlier.report.id(), values.get(later.piece))
-            || (earlier.twins == 1 && notesDiffer(later, earlier)));
+        && (!repeatsInItsPlace(later, earlier) || describesAnew(later, earlier));
+  }
+
+  /** Only their order tells twins apart, as with the lines of a text. */
+  private boolean repeatsInItsPlace(Entry later, Entry earlier) {
+    List<Entry> twins = byTwins.get(twinsOf(earlier.report, earlier.result));
+    return later.twins >= earlier.twins
+        && later.place < twins.size()
+        && repeats(later, twins.get(later.place));
+  }
+
+  /** The value is not all that a result says: what it is of may be what has been put right. */
+  private boolean describesAnew(Entry later, Entry earlier) {
+    boolean corrects = later.report.facts().corrected();
+    if (!corrects && earlier.result.stage() == Stage.PARTIAL) {
+      return false; // The rest of a partial report may find the same in another sample.
+    }
+    // Many laboratories date every line anew whenever they send it.
+    Set<Piece> marked = corrections.get(later.report.id());
+    boolean mayCorrectItsTime = corrects && (marked.isEmpty() || marked.contains(later.piece));
+    return isFromElsewhere(later, earlier)
+        || Times.differ(orderOf(later).taken(), orderOf(earlier).taken())
+        || (mayCorrectItsTime
+            && Times.differ(later.result.subject().taken(), earlier.result.subject().taken()))
+        || (orderOf(later).test().with(orderOf(earlier).test()) == DIFFERENT
+            && !hasReplaced.contains(later.piece));
+  }
+
+  private static boolean isFromElsewhere(Entry one, Entry other) {
+    return orderOf(one).hasAnotherSpecimenThan(orderOf(other))
+        || one.result.subject().isFromElsewhereThan(other.result.subject());
+  }
+
+  /** One of them only repeats a line that the laboratory listed beside the other. */
+  private boolean isAccountedFor(Entry later, Entry earlier) {
+    return !later.result.subject().equals(earlier.result.subject())
+        && (isRepeatedBeside(later, earlier) || isRepeatedBeside(earlier, later));
+  }
+
+  private boolean isRepeatedBeside(Entry entry, Entry other) {
+    Subject own = entry.result.subject();
+    Agreement fit = agreement(own, other.result.subject());
+    return byReading
+        .get(new Reading(other.report.message(), values.getOrDefault(entry.piece, "")))
+        .stream()
+        .anyMatch(
+            it ->
+                !it.result.subject().equals(other.result.subject())
+                    && orderOf(it).equals(orderOf(other))
+                    && agreement(own, it.result.subject()).compareTo(fit) <= 0
+                    && repeats(entry, it)
+                    && !describesAnew(entry, it));
   }
 
   /** The laboratory does not say whether what it reported before still holds. */
@@ -431,7 +547,11 @@ final class Standing {
         Result result = report.facts().results().get(piece.number() - Piece.FIRST_RESULT);
         Multiset<Effect> twins =
             effects.getOrDefault(twinsOf(report, result), HashMultiset.create());
-        entries.add(new Entry(report, result, piece, twins.size(), twins.count(sideOf(result))));
+        List<Entry> before = byTwins.get(twinsOf(report, result));
+        entries.add(
+            new Entry(
+                report, result, piece, twins.size(), twins.count(sideOf(result)), before.size()));
+        before.add(entries.getLast());
       }
     }
     entries.sort(OLDEST_FIRST);

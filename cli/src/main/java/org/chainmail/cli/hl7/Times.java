@@ -19,6 +19,7 @@ final class Times {
       Pattern.compile("(\\d{8})(?:(\\d\\d)(\\d\\d)(\\d\\d)?(?:\\.(\\d+))?)?([+-]\\d{4})?");
   private static final DateTimeFormatter DIGITS = DateTimeFormatter.ofPattern("uuuuMMddHHmmssSSS");
   private static final int DIGITS_TO_A_MILLISECOND = 17;
+  private static final String MINUTE = "minute";
 
   private Times() {}
 
@@ -37,7 +38,12 @@ final class Times {
   static Names names(String stamp) {
     Matcher at = TIME.matcher(stamp);
     String second = at.matches() && at.group(4) != null ? shown(stamp) + ":" + at.group(4) : "";
-    return Names.of(shown(stamp), "minute").and(Names.of(second, "second"));
+    return Names.of(shown(stamp), MINUTE).and(Names.of(second, "second"));
+  }
+
+  /** Whether both give a time, and not the same minute. */
+  static boolean differ(Names one, Names other) {
+    return one.from(MINUTE).with(other.from(MINUTE)) == Names.Agreement.DIFFERENT;
   }
 
   /** Without an offset it has the header's, and failing that this computer's zone. */

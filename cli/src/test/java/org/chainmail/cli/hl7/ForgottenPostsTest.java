@@ -111,8 +111,18 @@ class ForgottenPostsTest extends Laboratory {
   }
 
   @Test
+  void aValueThatAnotherLineOfAForgottenPostHadStillContradictsIt() throws Exception {
+    post(report(1, "F", "T||benign", "T||malignant").replace("|NM|", "|TX|"));
+    putBack(Map.of());
+
+    post(report(2, "F", "T||malignant", "T||benign").replace("|NM|", "|TX|"));
+
+    assertThat(standingIn("7N")).hasSize(2).allMatch(it -> it.contains("may have been replaced"));
+  }
+
+  @Test
   void aBedIsNeverReadBackAsAPatientsNumber() throws Exception {
-    post(report(1, "F", "K||41||||||F"), report(2, "F", "K||42||||||F").replace("H123", ""));
+    post(report(1, "F", "K||41||||||F"), report(2, "F", "Na||142||||||F").replace("H123", ""));
 
     assertThat(chat.tags).map(Patient::number).containsExactly("H123", "see the result");
   }

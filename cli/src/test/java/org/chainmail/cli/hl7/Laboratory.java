@@ -23,6 +23,10 @@ abstract class Laboratory {
         + Stream.of(results).map(it -> "OBX|1|NM|" + it + "\r").collect(Collectors.joining());
   }
 
+  String headOf(int minute) {
+    return report(minute, "F").replaceFirst("OBR.*\r", "");
+  }
+
   void post(String... messages) throws Rejection, InterruptedException {
     for (String message : messages) {
       ForgottenPosts forgotten = new ForgottenPosts(chat, Duration.ZERO);

@@ -119,8 +119,4 @@ class OddReportsTest extends Laboratory {
 
     assertThat(standing()).contains("The report's status: UNVERIFIED");
   }
-
-  private String headOf(int minute) {
-    return report(minute, "F").replaceFirst("OBR.*\r", "");
-  }
 }

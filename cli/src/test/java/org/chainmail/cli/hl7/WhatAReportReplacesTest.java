@@ -119,7 +119,7 @@ class WhatAReportReplacesTest extends Laboratory {
     assertThat(standing()).containsSubsequence("4.1", DOUBT, "6.9", DOUBT);
 
     post(report(4, "C", "NA||||||||I"));
-    assertThat(standing()).doesNotContain("120");
+    assertThat(standing()).contains("120" + DOUBT, "NA: no value preliminary" + DOUBT);
   }
 
   @Test

@@ -26,7 +26,7 @@ A message now remembers which results it has struck out.
 
 ## What 0.5.0 posted
 
-`OldPostings` takes over an order's standing messages when its next report comes. They count as the earliest, since their times were not kept.
+`OldPostings` takes over an order's standing messages when its next report comes. They count as the earliest, since their times were not kept. Where that, or a result's lost time, could strike out the wrong one, [both are in doubt](bug-hl7-strikes-another-old-sample.md).
 A repeat across the upgrade is known by its values, because its heading now says more.
 
 ## Costs

@@ -112,6 +112,7 @@ record DeviceChat(Device device, Duration patience) implements Chat {
         boolean isWithdrawn = standing.content().filter(Content::isWithdrawn).isPresent();
         yield new Fate.Saved(
             place,
+            message.writtenAtMillis(),
             message.content().map(Content::text).filter(_ -> !isWithdrawn),
             postOf(standing).filter(_ -> !standing.hash().equals(message.hash())));
       }

@@ -43,7 +43,8 @@ public interface Chat {
      * @param text empty if it has been erased or withdrawn
      * @param correction the later version that stands for it
      */
-    record Saved(Place place, Optional<String> text, Optional<Post> correction) implements Fate {}
+    record Saved(Place place, long writtenMillis, Optional<String> text, Optional<Post> correction)
+        implements Fate {}
   }
 
   /** A message of the bot's own, from any of its devices. */

@@ -199,7 +199,9 @@ final class Delivery {
       try {
         if (!version.equals(message.version())
             && chat.fateOf(version.send()) instanceof Fate.Saved saved) {
-          saved.text().ifPresent(it -> takeWordsOf(new Shown(message.posting(), version, it), struck));
+          saved
+              .text()
+              .ifPresent(it -> takeWordsOf(new Shown(message.posting(), version, it), struck));
         }
       } catch (Rejection _) {
         // That costs only a doubt, and must not hold up a result.

@@ -39,7 +39,9 @@ final class Draft {
       }
       for (Piece result : own) {
         draft.add(result);
-        if (standing.isInDoubt(result) && !draft.wordsOf(result).isEmpty()) {
+        if (draft.wordsOf(result).isEmpty()
+            ? standing.hasNotesInDoubt(result)
+            : standing.isInDoubt(result)) {
           var _ = draft.addLine(IN_DOUBT);
         }
       }

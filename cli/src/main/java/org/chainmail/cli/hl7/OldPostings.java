@@ -44,7 +44,7 @@ record OldPostings(Ledger ledger) {
             && settledFateOf(old.cause) instanceof Fate.Saved saved
             && saved.text().isPresent()
             && saved.correction().isEmpty()) {
-          take(old, saved.place().part(), saved.text().get(), next.facts().order());
+          take(old, saved, saved.text().get(), next.facts().order());
         }
       }
     }
@@ -88,7 +88,7 @@ record OldPostings(Ledger ledger) {
     return fate;
   }
 
-  private void take(Old old, ConversationId part, String text, Order next)
+  private void take(Old old, Fate.Saved saved, String text, Order next)
       throws Rejection, InterruptedException {
     List<String> lines = Splitter.on('\n').splitToList(text);
     int[] starts = new int[lines.size() + 1];
@@ -135,7 +135,7 @@ record OldPostings(Ledger ledger) {
     ledger.note(
         new Posting(
             Ledger.postingId(old.cause, 0),
-            part,
+            saved.place().part(),
             Set.of(old.cause),
             List.of(new Posting.Version(send, layout, Set.of()))));
     ledger.file(
@@ -144,7 +144,12 @@ record OldPostings(Ledger ledger) {
             old.cause,
             0,
             new Report.Facts(
-                orderOf(Heading.of(text), next), 0, 0, corrected, old.preliminary, results)));
+                orderOf(Heading.of(text), next),
+                0,
+                saved.writtenMillis(),
+                corrected,
+                old.preliminary,
+                results)));
   }
 
   private static Span span(int[] starts, int firstLine, int endLine) {

@@ -17,12 +17,16 @@ record Report(Hash id, Hash message, int arrival, Facts facts) {
   /** As far as the laboratory says. */
   static final Comparator<Report> BY_TIME =
       Comparator.<Report>comparingLong(it -> it.facts.reportedMillis)
-          .thenComparingLong(it -> it.facts.sentMillis);
+          .thenComparingLong(it -> it.isImported() ? 0 : it.facts.sentMillis);
 
   static final Comparator<Report> OLDEST_FIRST =
       BY_TIME.thenComparingInt(Report::arrival).thenComparing(Report::id);
 
-  /** A report without results has one that stands for its heading. */
+  /**
+   * A report without results has one that stands for its heading.
+   *
+   * @param sentMillis if release 0.5.0 posted it, when it did
+   */
   record Facts(
       Order order,
       long reportedMillis,

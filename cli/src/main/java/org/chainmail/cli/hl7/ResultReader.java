@@ -34,7 +34,7 @@ final class ResultReader {
       Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
   private static final Pattern WHERE_FROM =
       Pattern.compile(" \\(([^()]*?)(?:(?:, )?specimen ([^()]*?))?(?:(?:, )?group ([^()]*))?\\)$");
-  private static final String NOTE = "\n  Note: ";
+  static final String NOTE = "\n  Note: ";
   private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*(\\d+(\\.\\d+)?)");
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
@@ -149,7 +149,9 @@ final class ResultReader {
             code.isEmpty() ? Names.of("unnamed") : code,
             Names.of(result.first(3).get(2)),
             Names.of(group()),
-            Times.names(stamp).and(Names.of(specimen, Result.Subject.SPECIMEN)).and(Names.of(site(), Result.Subject.SITE)),
+            Times.names(stamp)
+                .and(Names.of(specimen, Result.Subject.SPECIMEN))
+                .and(Names.of(site(), Result.Subject.SITE)),
             OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
             oldCode.size() > 1,
             isProse()),

@@ -83,7 +83,8 @@ final class Standing {
    * @param allies how many of those have its effect
    * @param place how many of those come before it
    */
-  private record Entry(Report report, Result result, Piece piece, int twins, int allies, int place) {}
+  private record Entry(
+      Report report, Result result, Piece piece, int twins, int allies, int place) {}
 
   private final Map<Piece, String> values = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
@@ -101,6 +102,7 @@ final class Standing {
   private final Set<Piece> critical = new HashSet<>();
   private final Set<Piece> hasReplaced = new HashSet<>();
   private final Set<Piece> inDoubt = new HashSet<>();
+  private final Set<Piece> notesInDoubt = new HashSet<>();
   private final Map<Piece, Piece> replacements = new HashMap<>();
   private final SetMultimap<Hash, Hash> bearsOn = HashMultimap.create();
   private final ListMultimap<Hash, Entry> byMessage = ArrayListMultimap.create();
@@ -130,6 +132,9 @@ final class Standing {
     entries.stream()
         .filter(it -> it.result.effect() == Effect.CANCELS_THE_ORDER)
         .forEach(it -> cancel(it, entries));
+    entries.stream()
+        .filter(it -> it.result.subject().equals(Subject.NONE) && it.result.effect().leavesAll())
+        .forEach(it -> doubtNotesOf(it, words));
   }
 
   /** Oldest first. */
@@ -149,6 +154,11 @@ final class Standing {
 
   boolean isInDoubt(Piece result) {
     return inDoubt.contains(result);
+  }
+
+  /** For the empty result of a report that says all in its notes. */
+  boolean hasNotesInDoubt(Piece result) {
+    return notesInDoubt.contains(result);
   }
 
   /** For one that may conflict with something outside these reports. */
@@ -240,7 +250,9 @@ final class Standing {
     List<Entry> fitting = found.get(Bearing.REPLACES);
     List<Kind> kinds =
         fitting.stream().filter(it -> stands(it.piece)).map(Kind::of).distinct().toList();
-    boolean areOneThing = kinds.stream().allMatch(one -> kinds.stream().allMatch(one::isOneWith));
+    boolean areOneThing =
+        kinds.stream().allMatch(one -> kinds.stream().allMatch(one::isOneWith))
+            && fitting.stream().noneMatch(it -> mayBeAnotherSample(it, later, fitting));
     for (Entry earlier : fitting) {
       if (areOneThing || Kind.of(earlier).equals(Kind.of(later))) {
         bearsOn.put(later.report.id(), earlier.report.id());
@@ -251,6 +263,27 @@ final class Standing {
         }
       }
     }
+  }
+
+  /** Release 0.5.0 kept no result's time or specimen, so only its value shows that it is a copy. */
+  private boolean mayBeAnotherSample(Entry old, Entry later, List<Entry> fitting) {
+    String value = values.getOrDefault(old.piece, "");
+    if (!old.report.isImported() || value.isEmpty() || !stands(old.piece)) {
+      return false;
+    }
+    boolean namesASample =
+        !later.result.subject().taken().isEmpty()
+            || orderOf(later).sample().stream().anyMatch(it -> !it.isEmpty());
+    return fitting.stream()
+        .filter(it -> !it.report.id().equals(old.report.id()))
+        .filter(it -> stands(it.piece) || inPlaceOf(it.piece).report().equals(later.report.id()))
+        .filter(it -> !"".equals(values.get(it.piece)))
+        .anyMatch(
+            it ->
+                !value.equals(values.get(it.piece))
+                    || (namesASample
+                        && it.report.isImported()
+                        && it.result.stage() == Stage.FINAL));
   }
 
   private void doubt(Entry later, ListMultimap<Bearing, Entry> found) {
@@ -293,8 +326,7 @@ final class Standing {
         && (Times.differ(orderOf(later).taken(), orderOf(earlier).taken())
             || Times.differ(later.result.subject().taken(), earlier.result.subject().taken()))
         && (ResultReader.numbersDiffer(value, before)
-            || (ResultReader.isANumber(value)
-                && value.equals(before)));
+            || (ResultReader.isANumber(value) && value.equals(before)));
   }
 
   /** Only the laboratory can show that they are two things, as by listing them side by side. */
@@ -327,7 +359,7 @@ final class Standing {
   /** Two orders of one message may each give the same result. */
   private boolean areSideBySide(Entry one, Entry other) {
     return one.report.id().equals(other.report.id())
-        || (one.report.message().equals(other.report.message()) 
+        || (one.report.message().equals(other.report.message())
             && (!repeats(one, other) || isFromElsewhere(one, other)));
   }
 
@@ -366,6 +398,7 @@ final class Standing {
       return isCertain ? Bearing.CONTRADICTS : Bearing.MAY_CONTRADICT;
     }
     if (!isCertain
+        || (rise == 0 && mayBeTheOlder(later.report, earlier.report))
         || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
       return repeats(later, earlier) && !describesAnew(later, earlier)
           ? Bearing.NONE
@@ -377,6 +410,12 @@ final class Standing {
     return later.allies >= earlier.twins && !mayLeaveAnAddendum
         ? Bearing.REPLACES
         : Bearing.IS_ONE_OF_SEVERAL;
+  }
+
+  /** Of a report that release 0.5.0 posted, only when it did so is known. */
+  private static boolean mayBeTheOlder(Report report, Report old) {
+    long reported = report.facts().reportedMillis();
+    return old.isImported() && reported > 0 && reported < old.facts().sentMillis();
   }
 
   /** An empty or pending line, or prose under a measurement's code, need not be a new value. */
@@ -513,6 +552,23 @@ final class Standing {
           && orderOf(other).with(orderOf(cancellation)) != DIFFERENT) {
         inDoubt.add(other.piece);
         bearsOn.put(cancellation.report.id(), other.report.id());
+      }
+    }
+  }
+
+  private void doubtNotesOf(Entry heading, Map<Piece, String> words) {
+    String said = words.getOrDefault(heading.piece.beside(Piece.NOTES), "");
+    for (Report later : reports) {
+      boolean cancels =
+          later.facts().results().stream().anyMatch(it -> it.effect() == Effect.CANCELS_THE_ORDER);
+      if (("\n" + said).contains(ResultReader.NOTE)
+          && later.facts().revises()
+          && !later.message().equals(heading.report.message())
+          && Report.OLDEST_FIRST.compare(heading.report, later) < 0
+          && later.facts().order().with(orderOf(heading)) != DIFFERENT
+          && (cancels || !said.equals(words.get(new Piece(later.id(), Piece.NOTES))))) {
+        notesInDoubt.add(heading.piece);
+        bearsOn.put(later.id(), heading.report.id());
       }
     }
   }

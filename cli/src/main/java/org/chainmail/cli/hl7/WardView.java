@@ -161,10 +161,13 @@ final class WardView {
   /** And no other. */
   private boolean marksEveryDoubt(Shown message) {
     return message.version().layout().entrySet().stream()
-        .filter(it -> it.getKey().isResult() && it.getValue().end() > it.getValue().start())
+        .filter(
+            it ->
+                standing.hasNotesInDoubt(it.getKey())
+                    || (it.getKey().isResult() && it.getValue().end() > it.getValue().start()))
         .allMatch(
             it ->
-                standing.isInDoubt(it.getKey())
+                (standing.isInDoubt(it.getKey()) || standing.hasNotesInDoubt(it.getKey()))
                     == message.text().startsWith("\n" + Draft.IN_DOUBT, it.getValue().end()));
   }
 

@@ -222,6 +222,14 @@ class DoubtByDefaultTest extends Laboratory {
     assertThat(standing()).contains("5.0", "8.3", "7.0").doesNotContain("9.3", DOUBT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"X", "C"})
+  void aReportThatIsOnlyANoteIsPutInDoubtToo(String status) throws Exception {
+    post(report(1, "F") + "NTE|1||Carcinoma", report(2, status) + "NTE|1||Wrong patient");
+
+    assertThat(standing()).contains("Carcinoma" + DOUBT, "Wrong patient");
+  }
+
   private String text(int minute, List<String> lines, boolean isNumbered) {
     return report(minute, "F")
         + IntStream.range(0, lines.size())

@@ -29,6 +29,7 @@ final class PaperChat implements Chat {
   final Map<String, byte[]> notes = new HashMap<>();
   final List<Patient> tags = new ArrayList<>();
   Random mishaps;
+  long nowMillis;
 
   /** Only a poster that has lost notes has reason to. */
   boolean mayRepeat;
@@ -103,6 +104,7 @@ final class PaperChat implements Chat {
       if (sent.id.equals(send)) {
         return new Fate.Saved(
             postOf(sent).place(),
+            nowMillis,
             Optional.of(sent.text).filter(_ -> !withdrawn.contains(send)),
             Optional.of(postOf(newestOf(sent))).filter(_ -> isCorrected(sent)));
       }

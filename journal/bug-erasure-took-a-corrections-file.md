@@ -30,13 +30,13 @@ An independent check by a model found two more on real processes, at level 3 wit
 **Cause.** An order from a successor does not say how long the part was, so `Eraser` takes the files at once, on the short chain.
 
 **Fix.** A released object stays in the bucket for `backup_keep_days`. If an entry that cites it has come back by then, the leader serves it under its old name, and passes over its deletion (`LateOrders.mayHaveTakenTooSoon`).
-Nothing is undone in the log. The same goes for uncited uploads, once the order turns out not to cover the whole part. Zeros, and a replica that was set aside, now cite erased files too.
+Nothing is undone in the log. The same goes for uncited uploads, once the order turns out not to cover the whole part. A replica that was set aside now cites erased files too.
 
-**Tests.** `BucketFilesTest.itKeepsItThoughItComesBackAfterAnOrder…`, `…ASecondRestoreLosesItAgain` and `…ADeviceWithNoKeyBringsIt…`, each seen to fail first. Uncited uploads and the replica have no test of their own.
+**Tests.** `BucketFilesTest.itKeepsItThoughItComesBackAfterAnOrder…` and `…ASecondRestoreLosesItAgain`, each seen to fail first. Uncited uploads and the replica have no test of their own.
 Twice a draft passed without the fix, because a device handed back its own copy of the file.
 
 **Cost.** The search for lost objects passes over such a file. When a later order covers the correction, the days are counted from the first order, so the object may go at once.
-An entry that a device without the key hands back makes all the part's erased ciphertext that is still in the bucket available to its readers again, until an order covers that entry.
+It does not help if a device without the key brings the correction: [that was tried](bug-keyless-device-undid-an-erasure.md).
 
 **Left.** With no bucket, or after those days, the bytes are gone (`itKeepsItThoughItComesBackOnceNoBackupNeedsTheFile`, expected to fail). These were weighed for that, and not built.
 

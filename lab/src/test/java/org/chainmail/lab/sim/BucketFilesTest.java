@@ -267,6 +267,49 @@ class BucketFilesTest {
   }
 
   @Test
+  void anErasedFileStaysErasedThoughADeviceWithNoKeyThenHandsBackText() {
+    assertErasedBesideTextFromAKeylessDevice(false);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the erased file")
+  void soItIsIfThatTextCameBackBeforeTheOrder() {
+    assertErasedBesideTextFromAKeylessDevice(true);
+  }
+
+  private static void assertErasedBesideTextFromAKeylessDevice(boolean comesBackFirst) {
+    Ward it = Ward.withBucket();
+    SimulatedDevice phone = it.enrol("doctor");
+    Attachment scan = it.sendScan();
+    Message first = it.messagesOn(phone, it.ward).getLast();
+    List<Long> backup = it.relay.backUp();
+    Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
+    it.post(phone, Content.of("lunch at one"));
+    Ward.switchOff(phone);
+    SimulatedDevice keyless = it.enrol("nurse");
+    assertThat(it.summaryOn(keyless, it.ward).head().index()).isGreaterThan(first.index());
+    Ward.switchOff(keyless);
+    it.restore(backup);
+    if (comesBackFirst) {
+      keyless.start();
+      it.world.runFor(Duration.ofMinutes(1));
+    }
+    eraseFromTheSuccessor(it, first);
+    if (!comesBackFirst) {
+      Stream.of(it.sister, it.nurse).forEach(Ward::switchOff);
+      keyless.start();
+      it.world.runFor(Duration.ofMinutes(1));
+      it.nurse.start();
+    }
+    it.outlastTheBackups();
+
+    assertThat(it.wordsOn(it.nurse)).anyMatch(words -> words.contains("lunch at one"));
+    assertThat(it.tryDownload(scan)).as("the erased file").asString().contains("NOT_FOUND");
+    assertThat(it.bucket.chunks()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the correction's file")
   void itKeepsItThoughADeviceWithNoKeyBringsItAfterThatOrder() {
     Ward it = Ward.withBucket();
     SimulatedDevice phone = it.enrol("doctor");
@@ -279,7 +322,8 @@ class BucketFilesTest {
     SimulatedDevice keyless = it.enrol("nurse");
     assertThat(it.summaryOn(keyless, it.ward).head().index()).isGreaterThan(first.index());
     Ward.switchOff(keyless);
-    restoreAndEraseFromTheSuccessor(it, backup, first);
+    it.restore(backup);
+    eraseFromTheSuccessor(it, first);
 
     Stream.of(it.sister, it.nurse).forEach(Ward::switchOff);
     keyless.start();
@@ -348,12 +392,12 @@ class BucketFilesTest {
     Stream.of(it.sister, it.doctor, it.nurse).forEach(Ward::switchOff);
     it.post(phone, Content.of("the LEFT hip").correcting(first));
     Ward.switchOff(phone);
-    restoreAndEraseFromTheSuccessor(it, backup, first);
+    it.restore(backup);
+    eraseFromTheSuccessor(it, first);
     return phone;
   }
 
-  private static void restoreAndEraseFromTheSuccessor(Ward it, List<Long> backup, Message first) {
-    it.restore(backup);
+  private static void eraseFromTheSuccessor(Ward it, Message first) {
     Stream.of(it.sister, it.nurse).forEach(SimulatedDevice::start);
     it.settle();
     it.post(it.sister, Content.of("we go on"));

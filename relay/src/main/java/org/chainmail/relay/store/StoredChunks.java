@@ -184,7 +184,8 @@ public final class StoredChunks {
     if (!lost.getChunksList().contains(Protos.bytes(Hash.ZERO))) {
       return lost.getChunksList();
     }
-    return citedOrErased(Protos.conversation(lost.getConversation())).stream()
+    ConversationId conversation = Protos.conversation(lost.getConversation());
+    return citedOnlyBefore(facts, conversation, Long.MAX_VALUE, _ -> {}).stream()
         .map(Protos::bytes)
         .toList();
   }

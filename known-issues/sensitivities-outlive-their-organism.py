@@ -22,7 +22,7 @@ def report(minute, status, organism, with_sensitivities):
 report(10, "F", "E. coli", True)
 report(20, "C", "Klebsiella", CONTROL)
 standing = [row["body"] for row in dev("ada", "read", ward, "--json", "--from", 0).rows
-            if row.get("kind") == "message" and row["corrected_by"] is None]
+            if row.get("body") and row["corrected_by"] is None]
 assert any("Klebsiella" in it for it in standing), standing
 unmarked = [it for it in standing if "of E. coli" in it and "may have been replaced" not in it]
 verdict(not unmarked, "the sensitivities of E. coli to be struck out or in doubt", unmarked)

@@ -142,7 +142,10 @@ public final class Device implements AutoCloseable {
     return thread.call(core -> core.conversationsTitledLike(title));
   }
 
-  /** Completes once the device is connected and has verified all that the relay lists. */
+  /**
+   * Completes once the device is connected and has verified all that the relay lists. After a join,
+   * listeners may be owed older messages until {@link DeviceListener#onCaughtUp}.
+   */
   public CompletableFuture<Void> catchUp() {
     return thread.await(DeviceCore::catchUp);
   }

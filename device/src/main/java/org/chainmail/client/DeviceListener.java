@@ -61,6 +61,9 @@ public interface DeviceListener {
 
   default void onConnection(boolean online) {}
 
-  /** After each connection, once the device has verified all that the relay listed. */
+  /**
+   * After each connection, once the device has verified all that the relay listed, and listeners
+   * have heard of it. That leaves out a conversation to which the device has no key yet.
+   */
   default void onCaughtUp() {}
 }

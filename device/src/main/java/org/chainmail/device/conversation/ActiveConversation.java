@@ -444,6 +444,10 @@ public final class ActiveConversation
     return announcer.isBusy();
   }
 
+  boolean isAboutToTell() {
+    return announcer.isAboutToTell();
+  }
+
   /** Whether the relay may yet supply more of its entries or its roster. */
   boolean isFetching() {
     return !gap.isSynced()

@@ -39,6 +39,7 @@ public final class Readiness {
   private long connectedAtMillis;
   private boolean catchingUp;
   private boolean hasCaughtUp;
+  private boolean owesListeners;
   private long steppedAtWallMillis;
   private long awakeAtMillis = Long.MIN_VALUE;
 
@@ -146,6 +147,7 @@ public final class Readiness {
 
   public void onConnected() {
     catchingUp = true;
+    owesListeners = true;
     connectedAtMillis = steps.nowMillis();
     release(awaitingCluster);
   }
@@ -159,11 +161,13 @@ public final class Readiness {
       awakeAtMillis = steps.nowMillis() + WAKING_MILLIS;
     }
     steppedAtWallMillis = steps.wallMillis();
-    if ((catchingUp || !awaitingCatchUp.isEmpty())
+    if ((owesListeners || !awaitingCatchUp.isEmpty())
         && sync.isComplete()
         && firstFetch.waiting() == 0
         && conversations.stream().noneMatch(ActiveConversation::isCatchingUp)) {
-      if (catchingUp) {
+      // Readers fetch what they lack, so only listeners wait for what a join has skipped.
+      if (owesListeners && conversations.stream().noneMatch(ActiveConversation::isAboutToTell)) {
+        owesListeners = false;
         listeners.tell(DeviceListener::onCaughtUp);
       }
       catchingUp = false;

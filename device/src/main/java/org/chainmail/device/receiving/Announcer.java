@@ -94,6 +94,12 @@ public final class Announcer {
     return paused || skipped != null || state.listeners().held.covers(state.id());
   }
 
+  /** Whether listeners wait for older entries. A first key or first screen may never come. */
+  public boolean isAboutToTell() {
+    return ((skipped != null && skipped.hasBegun()) || state.listeners().held.covers(state.id()))
+        && !awaitsFirstKey(state.view().keyring());
+  }
+
   public void resume() {
     paused = false;
   }
@@ -228,10 +234,11 @@ public final class Announcer {
   /** A device with no key to the ward has nothing to show, so it waits as long as that takes. */
   private boolean awaitsKey(Entry entry, Keyring keyring) {
     return LockedMessages.isLocked(entry, keyring)
-        && (keys.isWorthAwaiting(entry.header().epoch())
-            || (keyring.keys().isEmpty()
-                && state.isMember()
-                && !state.parts().hasKeyAfter(state.id())));
+        && (keys.isWorthAwaiting(entry.header().epoch()) || awaitsFirstKey(keyring));
+  }
+
+  private boolean awaitsFirstKey(Keyring keyring) {
+    return keyring.keys().isEmpty() && state.isMember() && !state.parts().hasKeyAfter(state.id());
   }
 
   private List<StoredEntry> entries(long from, long through) {

@@ -60,6 +60,10 @@ public final class JoinBacklog {
     next = index + 1;
   }
 
+  boolean hasBegun() {
+    return stage != Stage.FIRST_SCREEN;
+  }
+
   /** If not, they are being fetched, or will be once the newest entries can be read. */
   boolean areAtHand() {
     View view = state.view();

@@ -59,11 +59,13 @@ The simulation had called the run settled, since it looks only at the parts of w
 
 ## Seeds from 15000000
 
-Four of 2,000 failed on `1f83c7f7`. None lost a message or left a wait open. The checker was left as it is, so they still fail there.
+Four of 2,000 failed on `1f83c7f7`. None lost a message or left a wait open. The first three below still fail.
 
 **15000603, 15001002 and 15001559: a send was "refused for no reason", as `EXPIRED`,** 0.4 to 8 s after it was written. Each was written while its device's clock was fast, by 32 to 268 s. The clock was put right, and the device started again with no clock that had run through the gap.
 It found a time of writing that lay ahead, could not know the send's age, and let it expire, as `SendAges.onOwnClock` intends. A build that printed each such decision named the times of writing of these very sends.
 The sender is told, and nothing is sent late. The checker allows only for clocks that jump forward. The manual said that setting a clock back costs a send no time, and now names this case.
+It is a known issue (`ClockJumpsTest.aSendLosesNoTimeFromAClockThatIsSetBackWhileItsMachineIsOff`).
 
 **15000524: an isolated node "gave a receipt" for a newer entry.** It did not. During n1's cut the simulation forked the relay, and the twin signs with n1's key. The trace shows the device reading that receipt from the twin,
-for an entry that n2 had saved with a majority before the fork. The checker goes by the signer's name.
+for an entry that n2 had saved with a majority before the fork. The record went by the signer's name.
+It now names the twin for a receipt that the device had from the twin, until a real node gives it the same one (`TwinReceiptsTest`). The checker's rule is unchanged, and the seed passes with the same counts.

@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import static org.chainmail.lab.sim.servers.SimulatedRelay.TWIN;
+
 import com.google.common.net.HostAndPort;
 import java.util.HashSet;
 import java.util.List;
@@ -15,8 +17,6 @@ import org.chainmail.protocol.ConversationId;
 
 /** The relay steers some devices to a copy of itself, so that each side writes its own history. */
 final class Fork {
-  private static final String TWIN = "twin";
-
   private final SimulatedServers site;
   private final List<SimulatedDevice> apart;
   private final Set<ConversationId> branched = new HashSet<>();

@@ -79,7 +79,21 @@ class ClockJumpsTest extends DisasterWard {
     assertExpiredAfterBeingOffFor(Duration.ofMillis(HOUR));
   }
 
+  @Test
+  @KnownIssue(failsAt = "the send that is seconds old")
+  void aSendLosesNoTimeFromAClockThatIsSetBackWhileItsMachineIsOff() {
+    assertThat(outcomeAfterBeingOffFor(Duration.ofSeconds(5)))
+        .as("the send that is seconds old")
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
   private void assertExpiredAfterBeingOffFor(Duration off) {
+    assertThat(outcomeAfterBeingOffFor(off))
+        .as("the send after the restart")
+        .isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  private Outcome outcomeAfterBeingOffFor(Duration off) {
     suspend(doctor);
     doctor.machine().shiftClock(HOUR);
     SendId order =
@@ -95,10 +109,7 @@ class ClockJumpsTest extends DisasterWard {
     doctor.start();
     settle();
 
-    Outcome outcome = ask(doctor, it -> it.outcome(order).orElseThrow());
-    assertThat(outcome)
-        .as("the send after the restart")
-        .isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+    return ask(doctor, it -> it.outcome(order).orElseThrow());
   }
 
   private List<Caution> cautionsOn(String text) {

@@ -45,10 +45,14 @@ public abstract class RecordingListener implements DeviceListener {
   public void onReceipt(Receipt receipt) {
     Head head = receipt.head();
     String where = prefix(receipt.conversation());
-    String node = receipt.node().subject().name();
+    String node = giverOf(receipt);
     record(
         at ->
             new Observation.Receipted(at, name(), where, head.index(), prefix(head.hash()), node));
+  }
+
+  protected String giverOf(Receipt receipt) {
+    return receipt.node().subject().name();
   }
 
   protected Observation alarm(long at, ConversationId conversation, Alarm alarm) {

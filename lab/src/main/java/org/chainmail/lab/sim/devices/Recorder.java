@@ -209,6 +209,11 @@ public final class Recorder extends RecordingListener {
   }
 
   @Override
+  protected String giverOf(Receipt receipt) {
+    return device.twinReceipts().giverOf(receipt).orElseGet(() -> super.giverOf(receipt));
+  }
+
+  @Override
   public void onAlarm(ConversationId conversation, Alarm alarm) {
 
     // At once, since a crash may lose this call though the alarm stays on the disk.

@@ -69,6 +69,7 @@ public final class SimulatedDevice implements Program {
   private final Signer signer;
   private final SentWraps wraps;
   private final Recorder recorder = new Recorder(this);
+  private final TwinReceipts twinReceipts = new TwinReceipts();
   private UnaryOperator<HostAndPort> route = UnaryOperator.identity();
   private final Map<ServerRole, Function<byte[], List<byte[]>>> lies =
       new EnumMap<>(ServerRole.class);
@@ -396,6 +397,9 @@ public final class SimulatedDevice implements Program {
 
   List<byte[]> asTold(ServerRole sender, String server, byte[] frame) {
     lastHeardFrom = server;
+    if (sender == ServerRole.RELAY) {
+      twinReceipts.onFrame(server, frame);
+    }
     byte[] recast = sender == ServerRole.RELAY ? laterForms.apply(frame) : frame;
     return Arrays.equals(recast, frame)
         ? lies.getOrDefault(sender, List::of).apply(frame)
@@ -405,6 +409,10 @@ public final class SimulatedDevice implements Program {
   /** The server that sent the newest frame. */
   public String lastHeardFrom() {
     return lastHeardFrom;
+  }
+
+  TwinReceipts twinReceipts() {
+    return twinReceipts;
   }
 
   public Recorder recorder() {

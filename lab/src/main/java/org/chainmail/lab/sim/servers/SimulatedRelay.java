@@ -18,6 +18,8 @@ import org.chainmail.wire.relay.Append;
 
 /** A cluster of nodes, and its shards' logs. */
 public final class SimulatedRelay {
+  public static final String TWIN = "twin";
+
   private static final int REPLICAS = 3;
 
   private final SimulatedAuthority authority;

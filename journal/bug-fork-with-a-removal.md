@@ -15,3 +15,5 @@ Having the device fetch its removal's receipt was the first idea. It misses a br
 **Cost.** 34 bytes in a former member's notice, which 0.5.0 ignores. They learn when someone posts a head from before their removal.
 
 **Test.** `AnyForkTest`: random messages, removals, leavings and additions on two branches, with no relay left. 33 of 200 seeds failed before, and none of 400 after.
+Forty further seeds add a records keeper, holds, erasures, titles, changes of admins and revocations. Every seed checks that nobody is shown a text, or holds its key, unless they were a member on its branch then or later. Neither found a fault.
+The keys of someone who is added again on one branch are not checked: they rightly get a key from before the fork, which the other branch may still use.

@@ -175,7 +175,7 @@ final class ClusterMember implements Cluster {
 
   @Override
   public int shardCount() {
-    return relay.shardCount();
+    return Math.min(relay.shardCount(), relay.node(self()).mostShardsKnown());
   }
 
   @Override

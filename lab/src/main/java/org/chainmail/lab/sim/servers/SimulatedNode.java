@@ -53,6 +53,7 @@ public final class SimulatedNode implements Program {
   private Optional<FileBucket> files = Optional.empty();
   private int fullDisks;
   private int slowVerdicts;
+  private int mostShardsKnown = Integer.MAX_VALUE;
 
   SimulatedNode(
       SimulatedRelay relay, Machine machine, Signer signer, boolean takesDevices, boolean stores) {
@@ -134,6 +135,18 @@ public final class SimulatedNode implements Program {
           heads.onRevocation();
         });
     relay.network().listen(process, _ -> loops.next(), gateway);
+  }
+
+  /** As when its copy of the map is from before the cluster grew. */
+  public void knowOfAtMost(int shards) {
+    mostShardsKnown = shards;
+    if (cluster != null) {
+      cluster.onGrown();
+    }
+  }
+
+  int mostShardsKnown() {
+    return mostShardsKnown;
   }
 
   public Optional<String> filesProblem() {

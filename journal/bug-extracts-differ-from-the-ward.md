@@ -11,4 +11,4 @@
 
 **Cost.** Such an extract has version 7, which 0.5.0 refuses by name. Any other keeps version 5.
 
-**Test.** `RecordsAgreeTest` draws wards of corrections from two devices, and holds transcripts, exports and an extract from each message against `read`, through `audit` and through the Python verifier.
+**Test.** `RecordsAgreeTest` draws wards of corrections from two devices, and holds transcripts, exports and an extract from each message against `read`, through `audit` and through the Python verifier. It holds the page's rows against `read` too.

@@ -109,6 +109,9 @@ final class AuditCommand extends Action {
         yield Exit.DONE;
       }
       case Audit.SoundExport sound -> {
+        if (files != null) {
+          tell("No files were saved: this is an export, and only an extract holds files.");
+        }
         if (messages) {
           Map<ConversationId, Cutoffs> cutoffs =
               Map.copyOf(Maps.transformValues(rosters, RosterHistory::cutoffs));

@@ -38,6 +38,7 @@ import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.page.PageService;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Level;
@@ -59,6 +60,7 @@ final class EditedWard {
   private final SimulatedServers site;
   private final SimulatedDevice keeper;
   private final Dice dice;
+  private final PageService page;
 
   EditedWard(long seed) {
     world = new World(seed, null);
@@ -89,6 +91,7 @@ final class EditedWard {
     }
     doctors.forEach(device -> device.run(DeviceCore::resume));
     world.runFor(Duration.ofMinutes(1));
+    page = await(keeper, (it, result) -> result.accept(new PageOnDevice(keeper).start(it)));
   }
 
   private SimulatedDevice enrol(String user) {
@@ -163,6 +166,14 @@ final class EditedWard {
           }
           result.accept(all);
         });
+  }
+
+  /** What the keeper's page is given to draw a stretch that starts with a message. */
+  String pageFrom(Message message) {
+    String target =
+        "conversations/%s/page?from=%d&through=%d"
+            .formatted(message.conversation(), message.index(), message.index() + 50);
+    return await(keeper, (_, result) -> PageOnDevice.get(page, target, result));
   }
 
   /** As the keeper makes it. */

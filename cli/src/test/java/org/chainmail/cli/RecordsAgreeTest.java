@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Transcripts, exports and extracts of any dates, through {@code audit} and through the Python
- * verifier, give each message the words, patient, file and standing that {@code read} does.
+ * The page, transcripts, and exports and extracts of any dates, through {@code audit} and through
+ * the Python verifier, give each message the words, patient, file and standing that {@code read} does.
  */
 class RecordsAgreeTest {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -53,11 +53,16 @@ class RecordsAgreeTest {
     for (EditedWard.Read each : ward.read()) {
       messages.add(each.message());
       read.put(each.message().conversation() + "#" + each.message().index(), asRead(each));
+      checkPage(JSON.readTree(ward.pageFrom(each.message())).get("rows").get(0), each);
     }
     checkTranscript(ward.file(it -> it.conversation(ward.id).history().transcript(_ -> "then")));
     List<Path> files = new ArrayList<>();
     files.add(write("all", ward.file(it -> it.conversation(ward.id).history().exportWard(true))));
     assertThat(audited(files.getFirst(), anchor)).isEqualTo(read);
+    StringWriter told = new StringWriter();
+    String[] saving = {"audit", files.getFirst().toString(), "--anchor=" + anchor, "--files=none"};
+    Main.run(new PrintWriter(new StringWriter()), new PrintWriter(told), saving);
+    assertThat(told.toString()).contains("No files were saved");
     for (int i = 0; i < messages.size(); i++) {
       Message first = messages.get(i);
       long until = first.atMillis() + 1 + (i % 3) * 25_000L;
@@ -85,10 +90,47 @@ class RecordsAgreeTest {
     return Files.write(folder.resolve(name), bytes);
   }
 
+  private static void checkPage(JsonNode row, EditedWard.Read each) throws IOException {
+    JsonNode line = lineOf(each.message(), each);
+    assertThat(row.get("hash")).isEqualTo(line.get("hash"));
+    assertThat(row.get("text")).as("%s", row).isEqualTo(line.get("body"));
+    assertThat(row.get("urgent")).as("%s", row).isEqualTo(line.get("urgent"));
+    checkPatient(row, line);
+    assertThat(row.at("/file/name")).as("%s", row).isEqualTo(line.at("/file/name"));
+    assertThat(row.get("withdrawn").asBoolean()).as("%s", row).isEqualTo(isWithdrawn(line));
+    assertThat(row.get("cautions").toString().contains("withdrew this"))
+        .as("%s", row)
+        .isEqualTo(line.has("withdrawn_by"));
+
+    JsonNode current = row.path("current");
+    Optional<Message> successor = each.annotations().successorOf(each.message());
+    assertThat(current.isObject()).as("%s", row).isEqualTo(successor.isPresent());
+    if (successor.isPresent()) {
+      JsonNode standing = lineOf(successor.get(), each);
+      assertThat(current.get("index")).isEqualTo(line.get("corrected_by"));
+      assertThat(current.get("conversation")).isEqualTo(standing.get("conversation"));
+      assertThat(current.get("text").asText()).contains(standing.get("body").asText());
+      checkPatient(current, standing);
+      assertThat(current.get("withdrawn").asBoolean()).isEqualTo(isWithdrawn(standing));
+    }
+  }
+
+  private static boolean isWithdrawn(JsonNode line) {
+    return line.get("text").asText().contains("[withdrawn]");
+  }
+
+  private static void checkPatient(JsonNode shown, JsonNode line) {
+    assertThat(shown.at("/patient/name")).as("%s", shown).isEqualTo(line.path("patient"));
+    assertThat(shown.at("/patient/number")).as("%s", shown).isEqualTo(line.path("patient_number"));
+  }
+
+  private static JsonNode lineOf(Message message, EditedWard.Read source) throws IOException {
+    return JSON.readTree(MessageLines.json(message, source.annotations()).toString());
+  }
+
   /** Records keep the words of a withdrawn message, which {@code read} hides. */
   private static Said asRead(EditedWard.Read each) throws IOException {
-    JsonNode row = JSON.readTree(MessageLines.json(each.message(), each.annotations()).toString());
-    Said said = saidIn(row);
+    Said said = saidIn(lineOf(each.message(), each));
     return said.withdrawn
         ? new Said(
             each.annotations().asRecorded(each.message()).text().orElseThrow(),

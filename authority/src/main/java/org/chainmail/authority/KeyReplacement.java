@@ -109,6 +109,7 @@ public final class KeyReplacement {
           .getCertificatesList()
           .forEach(it -> suspects.add(Certificate.decode(it.toByteArray())));
       change.getListingsList().forEach(it -> relisted.add(Listing.decode(it.toByteArray()).user()));
+      change.getStaffNumbersList().forEach(it -> relisted.add(new UserId(it.getUser())));
       if (change.hasTimetable()) {
         relisted.add(new UserId(change.getTimetable().getRole()));
       }
@@ -154,7 +155,10 @@ public final class KeyReplacement {
     return suspects.stream().filter(it -> !now.losesItsWraps(it.id())).toList();
   }
 
-  /** Whose name, standing or timetable has changed since the theft. That is not undone. */
+  /**
+   * Whose name, staff number, standing or timetable has changed since the theft. That is not
+   * undone.
+   */
   public List<UserId> relisted() {
     return List.copyOf(relisted);
   }

@@ -63,6 +63,19 @@ class RotaListTest {
   }
 
   @Test
+  void aShiftMayEndAtTwentyFour() throws IOException {
+    RotaTimes times = new RotaTimes(ZoneId.of("Europe/London"), "dd/MM/yyyy HH:mm");
+
+    assertThat(times.millisOf("30/06/2028 24:00")).isEqualTo(times.millisOf("01/07/2028 00:00"));
+    for (String cell : List.of("30/06/2028 24:01", "31/06/2028 24:00", "30/06/2028 124:00")) {
+      assertThatThrownBy(() -> times.millisOf(cell)).hasMessageContaining(cell);
+    }
+    RotaTimes usual = new RotaTimes(ZoneId.of("UTC"), RotaTimes.USUAL_PATTERN);
+    assertThat(usual.millisOf("2028-06-30T24:00:00")).isEqualTo(usual.millisOf("2028-07-01 0:00"));
+    assertThatThrownBy(() -> usual.millisOf("2028-06-30T24:00:01")).hasMessageContaining("form");
+  }
+
+  @Test
   void aZoneInATimeCountsOrIsRefused() throws IOException {
     RotaTimes named = new RotaTimes(ZoneId.of("Europe/London"), "yyyy-MM-dd HH:mm z");
     long seven = Instant.parse("2028-07-01T07:00:00Z").toEpochMilli();

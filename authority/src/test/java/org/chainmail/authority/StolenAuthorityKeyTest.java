@@ -37,6 +37,7 @@ import org.chainmail.wire.authority.AttentionNews;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Mute;
+import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.DirectoryState;
@@ -140,6 +141,18 @@ class StolenAuthorityKeyTest {
     assertThat(directory.decrees().rota(role).orElseThrow().people())
         .containsExactly(new UserId("alice"));
     assertThat(directory.decrees().policy().orElseThrow().keeper()).isEmpty();
+  }
+
+  @Test
+  void aStaffNumberThatChangedSinceTheTheftIsPointedOut() throws Exception {
+    Order.Builder bob = Order.newBuilder().setUser("bob").setName("Bob Ray").setStaffNumber("17");
+    hospital.operator().draft(List.of(bob.build())).apply();
+    Instant theft = Instant.now().plusSeconds(60);
+    hospital.clockAhead = Duration.ofSeconds(60);
+    bob.setStaffNumber("18").setRenumbered(true);
+    hospital.operator().draft(List.of(bob.build())).apply();
+
+    assertThat(plan(root, Optional.of(theft)).relisted()).containsExactly(new UserId("bob"));
   }
 
   @Test

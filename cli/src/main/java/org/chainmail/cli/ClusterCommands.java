@@ -140,6 +140,10 @@ final class ClusterCommands {
 
     private NodeSpec startLocal(LocalCluster cluster) throws IOException {
       Server node = name == null ? cluster.addNode(zone) : cluster.server(name);
+      if (!zone.isEmpty() && !zone.equals(LocalCluster.specOf(node).getZone())) {
+        throw misuse(
+            "%s keeps the zone that it was made with. Omit NODE to make a new one".formatted(name));
+      }
       cluster.start(List.of(node));
       return LocalCluster.specOf(node);
     }

@@ -172,7 +172,9 @@ final class ReplaceKeyCommand extends Action {
                 show(
                     "check",
                     user.name(),
-                    user.isRole() ? "has new shifts" : "was listed, renamed or dismissed"));
+                    user.isRole()
+                        ? "has new shifts"
+                        : "was listed, renamed, renumbered or dismissed"));
   }
 
   private void show(String action, String what, String detail) {

@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The page, transcripts, and exports and extracts of any dates, through {@code audit} and through
- * the Python verifier, give each message the words, patient, file and standing that {@code read} does.
+ * the Python verifier, give each message the words, patient, file and standing that {@code read}
+ * does.
  */
 class RecordsAgreeTest {
   private static final ObjectMapper JSON = new ObjectMapper();

@@ -29,6 +29,19 @@ class SearchRoutesTest extends WritingTest {
   }
 
   @Test
+  void aRaisedPointAndPersianLettersAreFoundByTheirTwins() {
+    String arabic = "كريم";
+    String persian = "کریم";
+    send(1, "digoxin 0·25 mg for " + arabic, Map.of());
+    send(2, "digoxin 0.25 mg for " + persian, Map.of());
+
+    for (String typed : List.of("0.25", "0·25", arabic, persian)) {
+      assertThat(objects(search(typed), "hits")).as(typed).hasSize(2);
+    }
+    assertThat(search("025").getArray("hits")).isEmpty();
+  }
+
+  @Test
   void aHospitalNumberIsFoundHoweverItIsSpaced() {
     Content tagged = Content.of("K 2.9").about(new Patient("Jane Doe", "943 476 5919"));
     String title = Patient.retitled("Bed 4", tagged.patient());

@@ -12,6 +12,8 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.chainmail.frames.directory.AuthorityRefusal;
 
 /**
@@ -23,13 +25,20 @@ public record RotaTimes(ZoneId zone, String pattern) {
   /** ISO 8601, with a space or a T. */
   public static final String USUAL_PATTERN = "yyyy-MM-dd['T'][ ]H:mm[:ss][XXX]";
 
+  /** The hour of 24:00 or 24:00:00, which strict parsing refuses. */
+  private static final Pattern END_OF_DAY =
+      Pattern.compile("(?<=^|[ T])24(?=:00(:00)?(?![:.\\d]))");
+
   /** A time that the clocks skip or repeat is refused, unless it comes with its offset. */
   public long millisOf(String cell) throws AuthorityRefusal {
     TemporalAccessor parsed;
     LocalDateTime local;
     try {
-      parsed = format().parse(cell);
-      local = LocalDateTime.from(parsed);
+      Matcher endOfDay = END_OF_DAY.matcher(cell);
+      // In a pattern with a k, 24:00 begins its day.
+      boolean isEndOfDay = pattern.contains("H") && endOfDay.find();
+      parsed = format().parse(isEndOfDay ? endOfDay.replaceFirst("00") : cell);
+      local = LocalDateTime.from(parsed).plusDays(isEndOfDay ? 1 : 0);
     } catch (IllegalArgumentException e) {
       throw new AuthorityRefusal("the format of the times is wrong: " + e.getMessage());
     } catch (DateTimeException e) {

@@ -13,6 +13,7 @@ public final class Hl7Message {
   /** Of bytes, which may begin with UTF-8's byte order mark. */
   static final String OPENING = "(?:\u00ef\u00bb\u00bf)?[ \t\r\n]*+";
 
+  private static final Pattern BATCH = Pattern.compile(OPENING + "[FB]HS\\p{Punct}");
   private static final Pattern HEADER =
       Pattern.compile(OPENING + "(MSH(\\p{Punct})\\p{Punct}{4,5}?\\2[^\r\n]*)");
 
@@ -52,6 +53,9 @@ public final class Hl7Message {
    * @param usual the encoding of a message that names none
    */
   List<Received> reports(Charset usual) throws Rejection {
+    if (!hasHeader && BATCH.matcher(ISO_8859_1.decode(bytes.slice())).lookingAt()) {
+      throw Rejection.error("it is a batch. Send each of its messages by itself");
+    }
     if (!hasHeader) {
       throw Rejection.refusal("it does not begin with an MSH segment");
     }

@@ -3,6 +3,7 @@ package org.chainmail.cli.hl7;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
@@ -204,6 +205,17 @@ class Hl7MessageTest {
         .asString()
         .startsWith("TEST MESSAGE · Okafor, Ada")
         .endsWith("K: 5");
+  }
+
+  @Test
+  void aBatchIsNotAskedForAgain() {
+    for (String start : List.of("FHS|^~\\&\rBHS|^~\\&\r", "BHS|^~\\&\r")) {
+      Hl7Message batch = new Hl7Message((start + MSH + PID + OBR).getBytes(UTF_8));
+
+      assertThatThrownBy(() -> batch.reports(UTF_8))
+          .isInstanceOfSatisfying(Rejection.class, it -> assertThat(it.code()).isEqualTo("AE"))
+          .hasMessageContaining("batch");
+    }
   }
 
   @Test

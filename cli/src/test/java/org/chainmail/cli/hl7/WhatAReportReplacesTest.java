@@ -65,6 +65,13 @@ class WhatAReportReplacesTest extends Laboratory {
   }
 
   @Test
+  void aDeletionAndACorrectionOfOneResultHideNoOtherWithItsCode() throws Exception {
+    post(report(1, "", "G||5.0", "G||25.0|||HH"), report(2, "", "G||5.0||||||D", "G||5.5||||||C"));
+
+    assertThat(standing()).contains("G: 5.5", "G: 25.0 HH CRITICAL");
+  }
+
+  @Test
   void aLoneCorrectionAmongResultsWithOneCodeHidesNone() throws Exception {
     post(report(1, "", "G||5.0", "G||25.0|||HH"), report(2, "", "G||5.5||||||C"));
 

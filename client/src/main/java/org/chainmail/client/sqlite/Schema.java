@@ -1,8 +1,10 @@
 package org.chainmail.client.sqlite;
 
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +44,15 @@ final class Schema {
   static SqliteConnection open(Path file) throws IOException {
     if (!Files.exists(file)) {
       create(file);
+    }
+    // SQLite would give the other two the database's mode, and then blame the database for theirs.
+    for (String suffix : List.of("", "-wal", "-shm")) {
+      Path part = file.resolveSibling(file.getFileName() + suffix);
+      try {
+        part.getFileSystem().provider().checkAccess(part, AccessMode.WRITE);
+      } catch (NoSuchFileException _) {
+        // They come and go with the last connection.
+      }
     }
     SqliteConnection db = new SqliteConnection(file);
     try {

@@ -2,11 +2,13 @@ package org.chainmail.client.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,6 +90,23 @@ class SqliteStoreTest {
         false,
         null,
         Outcome.PENDING);
+  }
+
+  @Test
+  void aReadOnlyFileIsNamedAndSpreadsToNoOther() throws IOException {
+    open().close();
+    Path db = folder.resolve("device.db");
+    Path shared = folder.resolve("device.db-shm");
+    Files.setPosixFilePermissions(db, PosixFilePermissions.fromString("r--------"));
+    assumeFalse(Files.isWritable(db), "root may write anything");
+
+    assertThatThrownBy(this::open).hasMessageContaining(db.toString());
+    assertThat(shared).doesNotExist();
+
+    Files.setPosixFilePermissions(db, PosixFilePermissions.fromString("rw-------"));
+    Files.write(shared, new byte[1]);
+    Files.setPosixFilePermissions(shared, PosixFilePermissions.fromString("r--------"));
+    assertThatThrownBy(this::open).hasMessageContaining(shared.toString());
   }
 
   @Test

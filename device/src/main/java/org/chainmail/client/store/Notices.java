@@ -21,6 +21,18 @@ public final class Notices {
     put(store, Stream.concat(in(store).stream(), Stream.of(notice)).toList());
   }
 
+  /** Does nothing if it has been dismissed. */
+  public static void reword(DeviceStore store, String id, String text) {
+    List<Notice> all = in(store);
+    if (all.stream().anyMatch(it -> it.id().equals(id))) {
+      put(
+          store,
+          all.stream()
+              .map(it -> it.id().equals(id) ? new Notice(id, it.kind(), text, it.atMillis()) : it)
+              .toList());
+    }
+  }
+
   public static void dismiss(DeviceStore store, String id) {
     put(store, in(store).stream().filter(notice -> !notice.id().equals(id)).toList());
   }

@@ -72,7 +72,7 @@ public class MessageSearch {
   public MessageSearch(
       Function<ConversationId, MessageSource> sources, List<Summary> conversations, String typed) {
     this.sources = sources;
-    this.query = Folding.query(typed);
+    this.query = Folding.query(fold(typed));
     if (!query.words().isEmpty()) {
       conversations.forEach(it -> queue(new Cursor(it.id(), it.oldest(), it.shown())));
       locked = conversations.stream().mapToLong(it -> it.head().index() - it.shown()).sum();
@@ -156,10 +156,18 @@ public class MessageSearch {
     return !query.words().isEmpty() && matches(title, Patient.inTitle(title));
   }
 
+  /**
+   * Also joins the raised decimal point with the plain one, and Persian yeh and kaf with Arabic.
+   * {@link Folding} cannot, since stored keys are made with it.
+   */
+  private static String fold(String text) {
+    return Folding.fold(text.replace('·', '.')).replace('ی', 'ي').replace('ک', 'ك');
+  }
+
   /** A hospital number is the same however it is spaced. */
   private boolean matches(String text, Optional<Patient> patient) {
-    String folded = Folding.fold(text);
-    String number = patient.map(it -> SPACING.removeFrom(Folding.fold(it.number()))).orElse("");
+    String folded = fold(text);
+    String number = patient.map(it -> SPACING.removeFrom(fold(it.number()))).orElse("");
     return query.words().stream()
         .allMatch(
             word ->
@@ -174,7 +182,7 @@ public class MessageSearch {
     for (String word : Splitter.on(CharMatcher.whitespace()).split(text)) {
       if (word.length() > LONGEST_WORD) {
         matches.addAll(matchesWithin(word, start));
-      } else if (query.words().stream().anyMatch(Folding.fold(word)::contains)) {
+      } else if (query.words().stream().anyMatch(fold(word)::contains)) {
         matches.add(new Match(start, start + word.length()));
       }
       start += word.length() + 1;
@@ -188,7 +196,7 @@ public class MessageSearch {
     List<Match> origins = new ArrayList<>();
     for (int at = 0; at < text.length(); ) {
       int end = at + Character.charCount(text.codePointAt(at));
-      folded.append(Folding.fold(text.substring(at, end)));
+      folded.append(fold(text.substring(at, end)));
       while (origins.size() < folded.length()) {
         origins.add(new Match(start + at, start + end));
       }

@@ -57,7 +57,12 @@ public final class NewDevices {
   void onRevoked(List<Revocation> revocations, Predicate<Hash> isInTheList) {
     own(revocations)
         .filter(id -> !isInTheList.test(Revocation.idOfNoDevice(id)))
-        .forEach(id -> notice(id, ALREADY_REVOKED));
+        .forEach(
+            id -> {
+              String text = ALREADY_REVOKED.formatted(OwnDevice.fingerprint(id));
+              Notices.reword(store, id.toString(), text);
+              notice(id, ALREADY_REVOKED);
+            });
     listeners.tellNotices();
   }
 

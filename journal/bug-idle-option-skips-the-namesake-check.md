@@ -11,7 +11,7 @@ A `sync` that named a row as not invited did invite it when it was run again.
 
 **Cost.** Repeating such an invitation needs `--same-person`, or the login's staff number.
 
-**Left.** `sync` still believes the first number that a list gives a login which has a device or an invitation. To refuse it would leave every login from before the numbers unbound.
+**Left.** A login that has a device or an invitation [was mended later](bug-sync-believes-a-first-number.md).
 
 A bare `invite LOGIN` stays open, and no fix keeps earlier programs working. They ask for an owner's second device in the same words, from the same directory, so whatever refuses one refuses the other.
 To demand a name for every newcomer breaks them too, and a question at a terminal would stop a script that is run from one.

@@ -25,4 +25,4 @@ So a login with no name or number still asks for its owner's further device, and
 
 **Cost.** Where there are no numbers, repeating a named invitation or a list takes one more option.
 
-**Left.** `sync` believes the first number that a list gives a login, and shows that in its plan. The provider's word is taken for a login that has never signed in. `enroll USER`, for a cluster on the same computer, enrols as whoever it names.
+**Left.** `sync` believed the first number that a list gave a login, which [was mended later](bug-sync-believes-a-first-number.md). The provider's word is taken for a login that has never signed in. `enroll USER`, for a cluster on the same computer, enrols as whoever it names.

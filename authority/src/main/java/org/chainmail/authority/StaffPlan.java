@@ -21,8 +21,10 @@ import org.chainmail.wire.authority.PersonRecord;
  *
  * @param staffBefore how many people the directory holds, leavers and services apart
  * @param uninvited those who would be invited again, if they could be told from a namesake
+ * @param unnumbered the others who would be given their first staff number, if they could
  */
-public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvited) {
+public record StaffPlan(
+    List<Step> steps, long staffBefore, List<UserId> uninvited, List<UserId> unnumbered) {
   /** More than this share leaving at once is more likely a list that was cut short. */
   private static final double USUAL_DEPARTURES = 0.05;
 
@@ -46,7 +48,7 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
    * Compares the two.
    *
    * @param kept those who stay although the list lacks them, beside services and the keeper
-   * @param possibleNamesakes those who are not to be invited again
+   * @param possibleNamesakes those who are not to be invited again, or given a staff number
    */
   public static StaffPlan of(
       List<PersonRecord> directory,
@@ -65,15 +67,20 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
     }
     List<Step> steps = new ArrayList<>();
     List<UserId> uninvited = new ArrayList<>();
+    List<UserId> unnumbered = new ArrayList<>();
     for (StaffList.Person person : list.people()) {
       PersonRecord before =
           Objects.requireNonNullElse(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
       Set<Change> changes = changes(before, person);
       Order.Builder order = person.toOrder();
-      if (possibleNamesakes.contains(person.user()) && changes.remove(Change.INVITED_AGAIN)) {
-        uninvited.add(person.user());
-        // The next sync would take this number as proof of who it is.
+      if (possibleNamesakes.contains(person.user())) {
+        if (changes.remove(Change.INVITED_AGAIN)) {
+          uninvited.add(person.user());
+        } else if (changes.contains(Change.NUMBERED)) {
+          unnumbered.add(person.user());
+        }
+        // The next list would take this number as proof of who it is.
         changes.remove(Change.NUMBERED);
         order.clearStaffNumber();
       }
@@ -93,7 +100,7 @@ public record StaffPlan(List<Step> steps, long staffBefore, List<UserId> uninvit
     }
     list.requireAbsent(
         steps.stream().map(Step::order).filter(Order::getLeaves).map(Order::getUser).toList());
-    return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count(), uninvited);
+    return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count(), uninvited, unnumbered);
   }
 
   private static boolean canLeave(PersonRecord person) {

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -62,12 +63,20 @@ final class SyncCommand extends AuthorityAction {
             directory, list, kept, options.possibleNamesakes(list, directory), options.lifetime());
     tellWhoStaysThoughGone(directory, list);
     InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
+    if (!plan.unnumbered().isEmpty()) {
+      tell(
+          "Not numbered, since their logins are known, and nothing shows that these staff numbers are not namesakes': %s. Make sure of each, and then sync once with --same-person."
+              .formatted(Joiner.on(", ").join(plan.unnumbered())));
+    }
     plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
     if (plan.steps().isEmpty()) {
       if (apply) {
         confirmEarlierRun(authority);
       }
-      tell("The directory already matches the list.");
+      tell(
+          plan.uninvited().isEmpty() && plan.unnumbered().isEmpty()
+              ? "The directory already matches the list."
+              : "Otherwise the directory already matches the list.");
       return Exit.DONE;
     }
     tell(totals(plan));

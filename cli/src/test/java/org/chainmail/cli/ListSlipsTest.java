@@ -164,6 +164,27 @@ class ListSlipsTest extends OperatorTest {
         .contains("numbered, invited again");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aListGivesAKnownLoginItsFirstNumberOnlyOnTheOperatorsWord(boolean enrolled)
+      throws IOException {
+    String invitation = operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");
+    if (enrolled) {
+      enrol(invitation);
+    }
+    String list = staffList(HEADINGS + ",department", "jsmith,John Smith,2,Renal");
+
+    String changes = operate(Exit.DONE, "sync", list, "--apply");
+    String warning = told;
+
+    assertThat(operate(Exit.DONE, "invite", "--csv", list)).doesNotContain("jsmith");
+    assertThat(changes).startsWith("moves    jsmith");
+    assertThat(warning).contains("Not numbered", "jsmith", "--same-person");
+
+    operate(Exit.DONE, "sync", list, "--apply", "--same-person");
+    assertThat(operate(Exit.DONE, "invite", "--csv", list)).contains("jsmith");
+  }
+
   @Test
   void aLoginAloneAsksForItsOwnersFurtherDeviceAndSaysWhose() throws IOException {
     operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");

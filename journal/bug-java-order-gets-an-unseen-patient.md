@@ -12,6 +12,6 @@
 
 **Cost.** Such a program is refused until it does, or until a colleague writes about that patient. A send that names nobody, in a tagged conversation, can read up to 1,024 stored entries for each title. That was not timed.
 
-**Limits.** A program that has been shown no message goes by the present title. One that says only that it missed something before a restore still counts as shown that part's messages.
+**Limits.** A program that has been shown no message goes by the present title. One that had missed something before a restore [was mended later](bug-order-gets-a-patient-missed-before-a-restore.md).
 
 **Tests.** `ImpliedPatientTest`, `VersionsTest`.

@@ -10,6 +10,7 @@
 
 **Wrong guess.** To let it land below any version with a later date. A fast clock would then have kept an old dose standing in silence, where a refusal tells the author.
 
-**Limit.** Versions that are dated within half a second of each other count in the order in which the device got them.
+**Open.** Versions that are dated within half a second of each other count in the order in which the device got them. An age is measured before the send reaches the device, and the other version is dated when it gets there, so a smaller margin would refuse corrections that were in order.
+To be exact, a send would have to take its place on the device before its upload. That was not attempted. `VersionsTest.aCorrectionThatWaitedDoesNotReplace…` is expected to fail.
 
 **Test.** `AgedSendsTest`.

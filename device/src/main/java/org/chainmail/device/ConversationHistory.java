@@ -57,7 +57,8 @@ public final class ConversationHistory implements MessageSource {
     return new KnownTitle(
             parts,
             it -> read.getOrDefault(it, Spans.NONE),
-            it -> given.getOrDefault(it, Spans.NONE))
+            it -> given.getOrDefault(it, Spans.NONE),
+            List.of())
         .in(parts());
   }
 

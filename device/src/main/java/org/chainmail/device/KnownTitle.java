@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendOptions;
@@ -22,11 +23,13 @@ import org.chainmail.protocol.ConversationId;
  *
  * @param read what she was shown of each part
  * @param given those of which she was shown only the messages
+ * @param partlyMissed the parts in which she missed some of those, without saying which
  */
 record KnownTitle(
     DeviceParts parts,
     Function<ConversationId, Spans> read,
-    Function<ConversationId, Spans> given) {
+    Function<ConversationId, Spans> given,
+    List<ConversationId> partlyMissed) {
   private static final int ENTRIES_SEARCHED = 1024;
 
   /**
@@ -54,7 +57,11 @@ record KnownTitle(
               ? marked.plus(Spans.of(reached.last(), reached.last()))
               : marked;
         };
-    return new KnownTitle(parts, read, given).in(ward);
+    List<ConversationId> partlyMissed =
+        sight.missedBeforeRestore()
+            ? ward.stream().takeWhile(part -> !part.equals(sentTo)).toList()
+            : List.of();
+    return new KnownTitle(parts, read, given, partlyMissed).in(ward);
   }
 
   /** Failing all that, the first under which she read anything. Empty if she has read nothing. */
@@ -67,6 +74,9 @@ record KnownTitle(
       if (!part.state.exists()) {
         continue;
       }
+      // A message that she may have missed can count against the present patient, but not for them.
+      Predicate<Optional<String>> mayBeNews =
+          it -> partlyMissed.contains(id) && it.flatMap(Patient::inTitle).equals(present);
       Spans left = read.apply(id).plus(given.apply(id));
       for (RosterStep step : part.state.view().roster().steps().reversed()) {
         if (!(step.control() instanceof Control.Rename rename)) {
@@ -81,7 +91,7 @@ record KnownTitle(
           return title; // She may have chosen that patient, so no other is hers.
         }
         List<Message> under = messagesIn(left.minus(left.through(step.index())), part);
-        if (namePatientOf(title, under)) {
+        if (namePatientOf(title, under) && !mayBeNews.test(title)) {
           return title;
         }
         firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;
@@ -89,7 +99,7 @@ record KnownTitle(
       }
       Optional<String> title = Titles.atFounding(part.state);
       List<Message> under = messagesIn(left, part);
-      if (namePatientOf(title, under)) {
+      if (namePatientOf(title, under) && !mayBeNews.test(title)) {
         return title;
       }
       firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;

@@ -29,6 +29,7 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -435,6 +436,55 @@ class VersionsTest extends RestorableWard {
     assertThat(outcomes.getLast())
         .as("the order of a program that was given only messages")
         .isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missed", "missed nothing", "told since"})
+  void norOneWhomOnlyAMessageThatItMayHaveMissedBeforeARestoreNamed(String how) {
+    Patient bo = new Patient("Bo Lind", "456");
+    tag(ADA);
+    post(nurse, Content.of("insulin?"));
+    tag(bo);
+    post(nurse, Content.of("admitted").about(bo));
+    restoreAndGoOn();
+    ConversationId next = partsOn(doctor).getLast();
+    if (how.equals("told since")) {
+      post(nurse, next, Content.of("fluids?").about(bo), PATIENT);
+    }
+
+    post(
+        doctor,
+        next,
+        Content.of("10 units"),
+        PATIENT
+            .withSeen(how.equals("told since") ? held(doctor, "fluids?").index() : 0)
+            .withMissedBeforeRestore(!how.equals("missed nothing")));
+
+    if (how.equals("missed")) {
+      assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    } else {
+      assertThat(held(nurse, "10 units").content().flatMap(Content::patient)).contains(bo);
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the correction that was written first")
+  void aCorrectionThatWaitedDoesNotReplaceOneThatWasWrittenAMomentAfterIt() {
+    post(doctor, Content.of("5000 units"));
+    Message order = held(doctor, "5000 units");
+    long began = world.millis();
+    world.runFor(Duration.ofMillis(200));
+    post(doctor, Content.of("1000 units").correcting(order));
+
+    post(
+        doctor,
+        ward,
+        Content.of("2000 units").with(file("chart")).correcting(order),
+        PATIENT.withSeen(order.index()).withAge(Duration.ofMillis(world.millis() - began)));
+
+    assertThat(outcomes.getLast())
+        .as("the correction that was written first")
+        .isEqualTo(new Outcome.Refused(Refusal.CORRECTED_SINCE));
   }
 
   @Test

@@ -100,7 +100,8 @@ public record StaffPlan(
     }
     list.requireAbsent(
         steps.stream().map(Step::order).filter(Order::getLeaves).map(Order::getUser).toList());
-    return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count(), uninvited, unnumbered);
+    return new StaffPlan(
+        steps, directory.stream().filter(StaffPlan::canLeave).count(), uninvited, unnumbered);
   }
 
   private static boolean canLeave(PersonRecord person) {

@@ -180,7 +180,8 @@ class AuthorityCommandsTest extends OperatorTest {
     enrol(operate(Exit.DONE, "invite", "jsmith", "--name", "Jo Smith"));
     String headings = "Employee No.,user,name";
     String list = staffList(headings, "00123,jsmith,Jo Smith");
-    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--same-person")).startsWith("numbered jsmith");
+    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--same-person"))
+        .startsWith("numbered jsmith");
     assertThat(operate(Exit.DONE, "sync", staffList(headings, "123,jsmith,Jo Smith"))).isEmpty();
     stop();
     start();

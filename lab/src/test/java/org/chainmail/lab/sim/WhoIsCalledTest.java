@@ -618,6 +618,31 @@ class WhoIsCalledTest extends DisasterWard {
     assertThat(duty().firstCalled()).contains(nurse.user());
   }
 
+  @Test
+  @KnownIssue(failsAt = "woken at once")
+  void theBackupOfARoleWithNoTimesIsWokenAtOnceIfItsHolderHasNoDevice() {
+    doctor.revoke();
+    world.runFor(Duration.ofMinutes(1));
+    suspend(nurse, locum);
+
+    call(thread, Content.of("Bed 4").asUrgent());
+
+    assertThat(paging.woken).as("woken at once").contains(nurse.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "woken after the patience")
+  void aCallToARoleWithNoTimesGoesOnToTheRotaIfItsBackupHasNoDevice() {
+    nurse.revoke();
+    world.runFor(Duration.ofMinutes(1));
+    suspend(doctor, locum);
+
+    call(thread, Content.of("Bed 4").asUrgent());
+    world.runFor(PATIENCE.multipliedBy(2));
+
+    assertThat(paging.woken).as("woken after the patience").contains(locum.user());
+  }
+
   private void standInForTheNurse(SimulatedDevice holder, SimulatedDevice backup) {
     long from = site.authority().machine().wallMillis() + 1000;
     ListRole.Builder order = ListRole.newBuilder();
@@ -806,6 +831,7 @@ class WhoIsCalledTest extends DisasterWard {
   @ValueSource(longs = {1, 2, 3, 4, 26, 142})
   void thoseWhoAreWokenAreExactlyThoseWhoOweAnAnswer(long seed) {
     Random random = new Random(seed);
+    Random jumps = new Random(~seed);
     List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
     List<Message> calls = new ArrayList<>();
     calls.add(call(thread, Content.of("first").asUrgent()));
@@ -833,6 +859,7 @@ class WhoIsCalledTest extends DisasterWard {
         case 11 -> look(one);
         default -> callOff(call);
       }
+      maybeJumpTheAuthoritysClock(jumps, calls, sister);
       if (i % 6 == 5) {
         world.runFor(Duration.ofMinutes(2));
         for (Message each : calls) {
@@ -854,6 +881,7 @@ class WhoIsCalledTest extends DisasterWard {
   @ValueSource(longs = {1, 2, 3, 16})
   void theSameHoldsWhileTheSenderIsOffline(long seed) {
     Random random = new Random(seed);
+    Random jumps = new Random(~seed);
     change(sister, new Control.Members(List.of(), List.of(new Control.Seat(doctor.user(), true))));
     List<SimulatedDevice> staff = new ArrayList<>(List.of(doctor, nurse, locum));
     List<Message> calls = new ArrayList<>();
@@ -894,6 +922,7 @@ class WhoIsCalledTest extends DisasterWard {
           suspend(sister);
         }
       }
+      maybeJumpTheAuthoritysClock(jumps, calls, doctor);
       if (i % 6 == 5) {
         world.runFor(Duration.ofMinutes(5));
         // Only the sender can spare someone else, so those who were removed must look.
@@ -905,6 +934,29 @@ class WhoIsCalledTest extends DisasterWard {
                   from(each, doctor).acknowledgementsOf(each).outstanding());
         }
       }
+    }
+  }
+
+  /**
+   * It has its own dice, so that a seed's other steps stay the same. It looks at once, since
+   * members would soon state a lost call again.
+   */
+  private void maybeJumpTheAuthoritysClock(
+      Random random, List<Message> calls, SimulatedDevice reader) {
+    if (random.nextInt(3) != 0) {
+      return;
+    }
+    List<List<UserId>> before = calls.stream().map(this::calledFor).toList();
+    long most = Duration.ofDays(2).toMillis();
+    long jump = random.nextLong(-most, most);
+    site.authority().machine().shiftClock(jump);
+    world.runFor(Duration.ofSeconds(2));
+    for (int i = 0; i < calls.size(); i++) {
+      Message call = calls.get(i);
+      List<UserId> owing = from(call, reader).acknowledgementsOf(call).outstanding();
+      assertThat(calledFor(call))
+          .as("those still called for '%s' after a jump of %d ms", words(call), jump)
+          .containsAll(before.get(i).stream().filter(owing::contains).toList());
     }
   }
 

@@ -74,7 +74,7 @@ class ServersTourIT {
     tour.run("cluster grow --shards 2");
     tour.run("cluster add --zone east");
     tour.run("cluster status --settled 120", "east");
-    tour.exits(Exit.USAGE, "cluster add n2 --zone east", "keeps the zone");
+    tour.exits(Exit.USAGE, "cluster add n2 --zone west", "keeps the zone");
     tour.run("cluster drain n2");
     tour.run("cluster stop n2", "is down");
     tour.run("cluster stop w1", "is down");

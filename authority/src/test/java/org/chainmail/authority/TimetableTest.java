@@ -109,6 +109,37 @@ class TimetableTest {
     assertThat(duty().holder()).contains(new UserId("bob"));
   }
 
+  @Test
+  void aFileThatLacksTheShiftsSinceAStandInsDoesNotBringHimBackInAGap() throws Exception {
+    standInWithBobAsBackup();
+    hospital.clockAhead = Duration.ofMinutes(61);
+    awaitHolder("ann");
+    hospital.clockAhead = Duration.ofMinutes(121);
+    awaitHolder("nobody");
+
+    load(shift(-1, 1, "ann").setBackup("cy"), shift(3, 4, "bob"));
+
+    assertThat(dueAt(start + 5 * HOUR_MILLIS / 2)).isEmpty();
+    assertThat(duty().holder()).isEmpty();
+  }
+
+  @Test
+  void aFileKeepsAStandInWhoIsBetweenPhones() throws Exception {
+    load(shift(-1, 1, "ann"), shift(1, 2, "cy").setBackup("bob"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(
+            ROLE, duty().head(), new UserId("cy"), Optional.of(new UserId("bob")), cy));
+    hospital.authority.revoke(new UserId("cy"), cy.certificate().id());
+    awaitHolder("bob");
+
+    load(shift(-1, 1, "ann"), shift(1, 2, "bob"));
+
+    assertThat(duty().rota().people()).contains(new UserId("cy"));
+    hospital.device("cy");
+    awaitHolder("cy");
+  }
+
   private void standInWithBobAsBackup() throws IOException {
     load(shift(-1, 1, "ann").setBackup("cy"), shift(1, 2, "ann").setBackup("bob"));
     awaitHolder("ann");

@@ -94,8 +94,9 @@ public final class Timekeeper {
             .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()));
     boolean isSameNow = agreeAt(nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
     Stream<String> present =
-        Stream.of(duty.holder(), duty.backup())
-            .flatMap(Optional::stream)
+        Stream.concat(
+                Stream.of(duty.holder(), duty.backup()).flatMap(Optional::stream),
+                standIns(role, old, nowMillis).stream().flatMap(it -> it.people().stream()))
             .filter(_ -> isSameNow)
             .map(UserId::name);
     return order.toBuilder()
@@ -123,6 +124,13 @@ public final class Timekeeper {
     // Loading a file again must not undo a swap within a shift that it leaves as it was.
     boolean isSameNow = old != null && agreeAt(nowMillis, old, next.build());
     next.setSinceMs(old != null && isSameNow ? old.getSinceMs() : nowMillis);
+    // Nor may one that lacks the shifts since a swap bring that back.
+    if (old != null
+        && spellAt(old, nowMillis).isPresent()
+        && standIns(role, old, nowMillis).isEmpty()
+        && standIns(role, next.build(), nowMillis).isPresent()) {
+      next.setSinceMs(nowMillis);
+    }
     return Optional.of(next.build()).filter(it -> old == null || !it.equals(old));
   }
 
@@ -182,10 +190,7 @@ public final class Timekeeper {
       return Optional.empty();
     }
     List<UserId> able =
-        directory
-            .decrees()
-            .standIns(duty.role())
-            .filter(it -> overrules(it, spell, table, nowMillis))
+        standIns(duty.role(), table, nowMillis)
             .map(it -> it.people().stream().map(UserId::name))
             .orElseGet(() -> Stream.of(spell.holder, spell.backup))
             .filter(it -> canHold(it, duty))
@@ -199,6 +204,14 @@ public final class Timekeeper {
     return Optional.of(
         Handover.Request.sign(
             duty.role(), duty.head(), holder.orElse(duty.role()), backup, signerFor(duty.role())));
+  }
+
+  /** Those who take the place of a table's present shift, or gap. */
+  private Optional<StandIns> standIns(UserId role, Timetable table, long nowMillis) {
+    return spellAt(table, nowMillis)
+        .flatMap(
+            spell ->
+                directory.decrees().standIns(role).filter(it -> overrules(it, spell, table, nowMillis)));
   }
 
   private static boolean overrules(StandIns last, Spell spell, Timetable table, long nowMillis) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.chainmail.authority.StaffList;
 import org.chainmail.authority.StaffNumbers;
 import org.chainmail.frames.directory.Invitation;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
@@ -162,7 +163,7 @@ final class InviteCommand extends AuthorityAction {
    */
   private boolean confirmsAChangeTo(PersonRecord known) {
     boolean hasName = !name.isBlank() && !name.strip().equals(known.getUser());
-    boolean renames = hasName && !name.strip().equals(known.getName());
+    boolean renames = hasName && !Names.samePerson(name.strip(), known.getName());
     boolean renumbers =
         number != null
             && !known.getStaffNumber().isEmpty()

@@ -148,6 +148,15 @@ class ListSlipsTest extends OperatorTest {
     assertThat(told).contains("further device of \"John Smith\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({"John SMITH", "John  Smith"})
+  void norDoesConfirmingANameThatOnlyLooksDifferent(String name) throws IOException {
+    operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith", "--staff-number", "1");
+
+    assertThat(operate(Exit.ERROR, "invite", "jsmith", "--name", name, "--renamed"))
+        .contains("--same-person");
+  }
+
   @Test
   void aSecondSyncDoesNotInviteWhomTheFirstTookForAPossibleNamesake() throws IOException {
     Certificate phone = enrol(operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith"));

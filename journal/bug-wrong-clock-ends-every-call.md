@@ -15,4 +15,4 @@ A note that is dated in the future at a start counts as new.
 
 **Left.** A host that starts with its clock 12 hours fast cannot tell that from an outage of 12 hours, after which it must not page for yesterday's messages. `WhoIsCalledTest.callsOutlastAStartWithAClockThatIsFarAhead` is expected to fail.
 
-**Tests.** `CallAgeTest`. In `WhoIsCalledTest`, `soDoesOneForWhichNoMemberIsOnline` and those after it, which failed first.
+**Tests.** `CallAgeTest`. In `WhoIsCalledTest`, `soDoesOneForWhichNoMemberIsOnline` and those after it, which failed first. The two with random steps jump the authority's clock too, and all ten of their seeds fail without the fix.

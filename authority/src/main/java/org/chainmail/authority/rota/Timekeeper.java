@@ -211,7 +211,10 @@ public final class Timekeeper {
     return spellAt(table, nowMillis)
         .flatMap(
             spell ->
-                directory.decrees().standIns(role).filter(it -> overrules(it, spell, table, nowMillis)));
+                directory
+                    .decrees()
+                    .standIns(role)
+                    .filter(it -> overrules(it, spell, table, nowMillis)));
   }
 
   private static boolean overrules(StandIns last, Spell spell, Timetable table, long nowMillis) {

@@ -528,6 +528,20 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "called while no member is online")
+  void callsOutlastARestartThatPutsASlowClockRight() {
+    callAndAllLeave();
+    site.authority().machine().shiftClock(-Duration.ofHours(13).toMillis());
+    world.runFor(Duration.ofSeconds(5));
+
+    site.authority().machine().shiftClock(Duration.ofHours(13).toMillis());
+    paging.restart();
+    world.runFor(Duration.ofMinutes(5));
+
+    assertBothAreCalled();
+  }
+
+  @Test
   void callsOutlastAStartWithAClockThatIsFarBehind() {
     callAndAllLeave();
     site.authority().machine().shiftClock(-Duration.ofDays(400).toMillis());

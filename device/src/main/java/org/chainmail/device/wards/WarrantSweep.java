@@ -21,7 +21,8 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
     long policy = warrants.decrees().policy().map(RecordsPolicy::serial).orElse(0L);
     return (policy << 32)
         + warrants.revocations().departureCount()
-        + warrants.revocations().confirmations().size();
+        + warrants.revocations().confirmations().size()
+        + warrants.decrees().noticesVersion(); // A closed shard takes no change before its notice.
   }
 
   @Override

@@ -2,11 +2,14 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.store.View;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
@@ -43,6 +46,40 @@ class KeeperAfterRestoreTest extends DisasterWard {
     nameKeeper(false);
 
     assertThat(isKeptAfterTwoRestores(chat)).isFalse();
+  }
+
+  @Test
+  void itJoinsAQuietWardWhoseShardClosedBeforeItWasSeated() {
+    loseAllSince(relay.backUp());
+    nameKeeper(false);
+    world.runFor(Duration.ofMinutes(2));
+
+    resume();
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(keeper.view(ward)).as("the keeper's copy").isPresent();
+  }
+
+  @Test
+  void itJoinsAWardThatWasFoundedJustBeforeTheRestore() {
+    nameKeeper(false);
+    world.runFor(Duration.ofMinutes(2));
+    NewConversation plan = NewConversation.of("Ward 9", List.of(doctor.user()));
+    SendWatcher thenAllStops =
+        new SendWatcher() {
+          @Override
+          public void onSettled(Outcome outcome) {
+            relay.nodes().forEach(node -> node.machine().kill());
+          }
+        };
+    List<Long> backup = relay.backUp();
+    sister.run(it -> it.found(plan, it.newSendId(), thenAllStops));
+    settle();
+
+    restore(backup);
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(keeper.views()).extracting(View::title).contains("Ward 9");
   }
 
   private boolean isKeptAfterTwoRestores(ConversationId first) {

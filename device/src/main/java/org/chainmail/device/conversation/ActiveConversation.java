@@ -44,6 +44,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.KeysWanted;
@@ -500,6 +501,23 @@ public final class ActiveConversation
         && !state.readsAll()
         && (!device.features().isCaughtUp()
             || state.parts().mayBeSeatedAfter(state.id(), state.user()));
+  }
+
+  @Override
+  public boolean mayALaterPartLackASeat() {
+    if (!state.isRestored()) {
+      return false;
+    }
+    int own = state.id().shard();
+    long now = state.steps().wallMillis();
+    List<RestoreNotice> notices = state.parts().decrees().noticesFrom(own);
+    return notices.stream()
+            .map(RestoreNotice::successorShard)
+            .filter(gap::isClosed)
+            .anyMatch(shard -> notices.stream().noneMatch(it -> it.shard() == shard))
+        || notices.stream()
+            .filter(it -> it.shard() > own)
+            .anyMatch(it -> Math.abs(now - it.atMillis()) < Intake.OVERDUE_MILLIS);
   }
 
   @Override

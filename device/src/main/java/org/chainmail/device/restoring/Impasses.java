@@ -11,6 +11,7 @@ import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Readiness;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Patience;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -27,7 +28,7 @@ final class Impasses {
 
   private final ActiveConversations conversations;
   private final Readiness readiness;
-  private final Map<ConversationId, Long> sinceMillis = new HashMap<>(0);
+  private final Map<ConversationId, Patience> waits = new HashMap<>(0);
 
   Impasses(ActiveConversations conversations, Readiness readiness) {
     this.conversations = conversations;
@@ -43,19 +44,25 @@ final class Impasses {
             .filter(
                 own -> own.state.exists() && own.outboxInUse().filter(Outbox::isFrozen).isEmpty())
             .isPresent();
-    if (isFounding || !readiness.hasCaughtUp() || (known.isOpen() && !isShutOut(old))) {
+    if (!readiness.isCaughtUp()) {
+      return false;
+    }
+    if (isFounding || old.mayALaterPartLackASeat() || (known.isOpen() && !isShutOut(old))) {
       end(old.state.id());
       return false;
     }
     long now = old.state.steps().nowMillis();
-    if (sinceMillis.putIfAbsent(old.state.id(), now) == null) {
+    Patience patience = waits.get(old.state.id());
+    if (patience == null) {
+      patience = new Patience(now);
+      waits.put(old.state.id(), patience);
       // The relay may have turned it away long ago.
       known
           .founding()
           .flatMap(own -> conversations.get(own).outboxInUse())
           .ifPresent(Outbox::repeat);
     }
-    return now - sinceMillis.getOrDefault(old.state.id(), now) >= PATIENCE_MILLIS;
+    return patience.spend(now) >= PATIENCE_MILLIS;
   }
 
   /**
@@ -72,7 +79,7 @@ final class Impasses {
   }
 
   void end(ConversationId old) {
-    sinceMillis.remove(old);
+    waits.remove(old);
   }
 
   /**

@@ -251,10 +251,13 @@ public final class Restoration implements ActiveConversation.Restorer {
       readiness.whenCaughtUp(
           () -> heads.kept(id, Long.MAX_VALUE, kept -> onWitnessAsked(id, kept)));
     } else if (impasses.hasLasted(old, known) && preparing.add(id)) {
-      heads.kept(
-          id,
-          Long.MAX_VALUE,
-          kept -> steps.task(() -> endImpasse(conversations.get(id), kept)).in(0));
+      // The push of the user's seat may be late.
+      old.onceSeatsAreListed(
+          () ->
+              heads.kept(
+                  id,
+                  Long.MAX_VALUE,
+                  kept -> steps.task(() -> endImpasse(conversations.get(id), kept)).in(0)));
     }
   }
 

@@ -51,6 +51,9 @@ public final class Outbox {
     /** Whether the user may have a seat in a later part, which the device has yet to learn of. */
     boolean mayBeSeatedLater();
 
+    /** A further restore may have lost it, and members hand back only after that one's notice. */
+    boolean mayALaterPartLackASeat();
+
     /** Runs once the device has asked the relay anew for its user's seats, and taken them in. */
     void onceSeatsAreListed(Runnable then);
 

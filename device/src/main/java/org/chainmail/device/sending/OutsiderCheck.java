@@ -1,9 +1,7 @@
 package org.chainmail.device.sending;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
@@ -11,8 +9,9 @@ import org.chainmail.client.store.Standing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.step.Patience;
 import org.chainmail.device.step.Task;
-import org.chainmail.protocol.RestoreNotice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the sends of someone who is no member, once it is sure that they have not been added
@@ -33,8 +32,8 @@ final class OutsiderCheck {
 
   private long listedFor;
 
-  /** When a send first waited for lost entries that members could by then hand back. */
-  private OptionalLong awaitingSinceMillis = OptionalLong.empty();
+  /** Since a send first waited for lost entries that members could by then hand back. */
+  private @Nullable Patience patience;
 
   /** The answer may be older than these, whose author may have been added in between. */
   private final Set<SendId> queuedSinceAsked = new HashSet<>(0);
@@ -65,7 +64,7 @@ final class OutsiderCheck {
       ticket = gap.refresh();
     } else if (events.mayBeSeatedLater()) {
       task.in(Outbox.OTHER_PARTS_MILLIS);
-    } else if (mayALaterPartLackASeat()) {
+    } else if (events.mayALaterPartLackASeat()) {
       listAskedFor = 0;
       listedFor = 0;
       task.in(Outbox.OTHER_PARTS_MILLIS);
@@ -80,23 +79,6 @@ final class OutsiderCheck {
     } else if (gap.isAnswered(ticket) && gap.isCurrent() && state.isRestored()) {
       awaitLostAddition(Objects.requireNonNull(state.view().standing().owed()), diversion);
     }
-  }
-
-  /** A further restore may have lost it, and members hand back only after that one's notice. */
-  private boolean mayALaterPartLackASeat() {
-    if (!state.isRestored()) {
-      return false;
-    }
-    int own = state.id().shard();
-    long now = state.steps().wallMillis();
-    List<RestoreNotice> notices = state.parts().decrees().noticesFrom(own);
-    return notices.stream()
-            .map(RestoreNotice::successorShard)
-            .filter(gap::isClosed)
-            .anyMatch(shard -> notices.stream().noneMatch(it -> it.shard() == shard))
-        || notices.stream()
-            .filter(it -> it.shard() > own)
-            .anyMatch(it -> Math.abs(now - it.atMillis()) < Intake.OVERDUE_MILLIS);
   }
 
   private boolean mayHaveSuccessor() {
@@ -119,14 +101,12 @@ final class OutsiderCheck {
   /** The witness shows entries that may add the user again, and may never be handed back. */
   private void awaitLostAddition(Standing.Owed owed, Diversion diversion) {
     long now = state.steps().nowMillis();
-    awaitingSinceMillis = OptionalLong.of(awaitingSinceMillis.orElse(now));
+    patience = patience == null ? new Patience(now) : patience;
     // The debt can be much older than the restore's notice, before which nothing is handed back.
     long waitedMillis =
-        Math.min(
-            now - awaitingSinceMillis.getAsLong(), state.steps().wallMillis() - owed.sinceMillis());
-    long leftMillis = Intake.OVERDUE_MILLIS - waitedMillis;
-    if (leftMillis > 0) {
-      task.in(leftMillis);
+        Math.min(patience.spend(now), state.steps().wallMillis() - owed.sinceMillis());
+    if (waitedMillis < Intake.OVERDUE_MILLIS) {
+      task.in(Outbox.OTHER_PARTS_MILLIS);
     } else {
       var _ = diversion.endThoseThatStay();
       diversion.refuseAll(whyOut());

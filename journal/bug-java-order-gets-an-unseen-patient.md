@@ -10,7 +10,7 @@
 
 **Wrong guess.** That nothing could be done, since the device cannot tell whether a program read the title. It need not: it refuses, and a program that did read it names the patient.
 
-**Cost.** Such a program is refused until it does, or until a colleague writes about that patient. A send that names nobody, in a tagged conversation, can read up to 1,024 stored entries for each title. That was not timed.
+**Cost.** Such a program is refused until it does, or until a colleague writes about that patient. Its search was [mended in turn](bug-long-feed-hides-the-patient.md).
 
 **Limits.** A program that has been shown no message goes by the present title. One that had missed something before a restore [was mended later](bug-order-gets-a-patient-missed-before-a-restore.md).
 

@@ -46,7 +46,7 @@ record Correcting(
             .tryBetween(cited.index(), cited.index())
             .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
             .orElse(null);
-    if (version == null || draft.isWithdrawn()) {
+    if (version == null || (draft.isWithdrawn() && options.age().isZero())) {
       return List.of();
     }
     Latest latest = readings.apply(holder).latest(version, queued());
@@ -68,7 +68,7 @@ record Correcting(
     }
     return Stream.concat(latest.standing().content().stream(), latest.unsent().stream())
         .reduce((_, later) -> later)
-        .filter(last -> !last.isWithdrawn())
+        .filter(last -> !last.isWithdrawn() && !draft.isWithdrawn())
         .<Condition>map(
             last -> new Condition.StillAbout(Place.of(version), version.hash(), last.patient()))
         .stream()

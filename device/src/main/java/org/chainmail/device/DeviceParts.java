@@ -96,6 +96,7 @@ final class DeviceParts {
   final Attention attention = new Attention(this);
   final Unwoken unwoken = new Unwoken(this);
   final Supplier<ErasureLimits> erasureLimits = Suppliers.memoize(() -> new ErasureLimits(this));
+  final PatientSearches patientSearches = new PatientSearches();
   final Set<Place> prefetching = new HashSet<>(0);
   private final AuthorityQuestions authority;
 

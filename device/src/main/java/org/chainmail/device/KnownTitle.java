@@ -5,11 +5,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.chainmail.client.Item;
-import org.chainmail.client.Message;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.keys.Titles;
@@ -30,7 +27,6 @@ record KnownTitle(
     Function<ConversationId, Spans> read,
     Function<ConversationId, Spans> given,
     List<ConversationId> partlyMissed) {
-  private static final int ENTRIES_SEARCHED = 1024;
 
   /**
    * By a send's options, which stand for messages alone. A change of title was read only if the
@@ -90,36 +86,28 @@ record KnownTitle(
             && title.filter(it -> !Patient.inTitle(it).equals(present)).isPresent()) {
           return title; // She may have chosen that patient, so no other is hers.
         }
-        List<Message> under = messagesIn(left.minus(left.through(step.index())), part);
-        if (namePatientOf(title, under) && !mayBeNews.test(title)) {
+        Spans under = left.minus(left.through(step.index()));
+        if (namePatientOf(title, part, under) && !mayBeNews.test(title)) {
           return title;
         }
-        firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;
+        firstRead = title.isPresent() && hasMessage(part, under) ? title : firstRead;
         left = left.through(step.index());
       }
       Optional<String> title = Titles.atFounding(part.state);
-      List<Message> under = messagesIn(left, part);
-      if (namePatientOf(title, under) && !mayBeNews.test(title)) {
+      if (namePatientOf(title, part, left) && !mayBeNews.test(title)) {
         return title;
       }
-      firstRead = under.isEmpty() || title.isEmpty() ? firstRead : title;
+      firstRead = title.isPresent() && hasMessage(part, left) ? title : firstRead;
     }
     return firstRead;
   }
 
-  private static List<Message> messagesIn(Spans shown, ActiveConversation part) {
-    if (shown.isEmpty()) {
-      return List.of();
-    }
-    long from = Math.max(part.state.view().origin().oldest(), shown.last() - ENTRIES_SEARCHED);
-    return Item.messagesIn(part.timeline().stored(from, shown.last()).orElse(List.of())).stream()
-        .filter(it -> shown.contains(it.index()))
-        .toList();
+  private boolean hasMessage(ActiveConversation part, Spans shown) {
+    return parts.patientSearches.hasMessage(part, shown, Optional.empty());
   }
 
-  private static boolean namePatientOf(Optional<String> title, List<Message> messages) {
+  private boolean namePatientOf(Optional<String> title, ActiveConversation part, Spans shown) {
     Optional<Patient> patient = title.flatMap(Patient::inTitle);
-    return patient.isPresent()
-        && messages.stream().anyMatch(it -> it.content().flatMap(Content::patient).equals(patient));
+    return patient.isPresent() && parts.patientSearches.hasMessage(part, shown, patient);
   }
 }

@@ -54,6 +54,20 @@ class AgedSendsTest {
     assertThat(standing(order).text()).isEqualTo(withdraws ? "" : "1000 units");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aWithdrawalThatWaitedLeavesALaterCorrection(boolean elsewhere) {
+    Message order = order();
+    ward.pass(PAUSE.multipliedBy(2));
+    (elsewhere ? tablet : phone).send(id, Content.of("1000 units").correcting(order));
+    ward.pass(PAUSE);
+
+    sendAged(Content.withdrawing(order), PAUSE.multipliedBy(2));
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(standing(order).text()).isEqualTo("1000 units");
+  }
+
   @Test
   void itStillReplacesWhatWasWrittenBeforeIt() {
     Message order = order();

@@ -114,6 +114,32 @@ class ImpliedPatientTest {
     assertThat(saved(order).content().flatMap(Content::patient)).contains(JOHN);
   }
 
+  @Test
+  void aLongFeedDoesNotHideTheMessageThatNamedThePatient() {
+    retagAfterAQuestion();
+    feed(1100);
+    SendId early = phone.send(id, "5 units");
+    ward.settle();
+    doctor.send(id, "fluids?");
+    feed(1100);
+
+    SendId order = phone.send(id, "10 units");
+    ward.settle();
+
+    assertThat(phone.outcomes.get(early)).isEqualTo(new Outcome.Refused(Refusal.PATIENT_CHANGED));
+    assertThat(phone.outcomes.get(order)).isInstanceOf(Outcome.Saved.class);
+    assertThat(saved(order).content().flatMap(Content::patient)).contains(JOHN);
+  }
+
+  private void feed(int messages) {
+    for (int i = 1; i <= messages; i++) {
+      doctor.send(id, "pulse", SendOptions.DEFAULT.asFeed());
+      if (i % 50 == 0) {
+        ward.settle();
+      }
+    }
+  }
+
   /** Gives the index of a message that follows the new tag, and names nobody. */
   private long retagAfterAQuestion() {
     tag(JANE);

@@ -12,6 +12,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Send;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -81,9 +82,7 @@ class NoWitnessTest {
     cluster.witnesses().getLast().kill();
     try {
       for (String order : List.of("give dose", "stop dose")) {
-        List<Runnable> thaws = cluster.nodes().stream().map(Standstill.FROZEN::strike).toList();
-        Thread.sleep(Duration.ofSeconds(3));
-        thaws.forEach(Runnable::run);
+        stallTheNodes(cluster);
 
         saved(ward.send(order));
       }
@@ -105,14 +104,66 @@ class NoWitnessTest {
 
     cluster.witnesses().subList(0, 2).forEach(Server::start);
 
-    String dead = "the witness at " + cluster.witnesses().getLast().address();
+    assertGoesOnWithoutTheLastWitness(stop, ward);
+  }
+
+  /** They cannot tell it from having been resumed while the second got an old disk either. */
+  @Test
+  @Hospital.Witnesses(3)
+  @KnownIssue(failsAt = "a send while two of three witnesses are up")
+  void andAfterTheNodesStallWhileASecondRestarts() throws InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    saved(ward.send("give dose"));
+    cluster.witnesses().subList(1, 3).forEach(Server::kill);
+    stallTheNodes(cluster);
+    eventually(() -> cluster.status().getShards(ward.id().shard()).getLeader().isEmpty());
+    Send stop = ward.send("stop dose");
+    cluster.witnesses().get(1).start();
+
+    assertGoesOnWithoutTheLastWitness(stop, ward);
+  }
+
+  /** A shard that has yet to name its panel takes any one witness's word for a receipt. */
+  @Test
+  @Hospital.Witnesses(3)
+  @KnownIssue(failsAt = "the new shard's leader")
+  void aShardThatIsAddedBesideADeadWitnessGetsALeaderAfterAStall() throws InterruptedException {
+    LocalCluster cluster = hospital.cluster();
+    Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
+    saved(ward.send("give dose"));
+    cluster.witnesses().getLast().kill();
+    stallTheNodes(cluster);
+    saved(ward.send("stop dose"));
+    int added = cluster.status().getShardsCount();
+    cluster.command(ClusterCommand.newBuilder().setGrowToShards(added + 1).build());
+
+    eventually(() -> cluster.status().getShardsCount() > added);
     eventually(
-        () ->
-            stop.settled().isDone()
-                || cluster.status().getShards(ward.id().shard()).getWaitsFor().equals(dead));
-    boolean wentOn = stop.settled().isDone();
+        () -> !cluster.status().getShards(added).getLeader().isEmpty() || waitsForTheLast(added));
+    String leader = cluster.status().getShards(added).getLeader();
     cluster.witnesses().getLast().start();
-    saved(stop);
+    eventually(() -> !cluster.status().getShards(added).getLeader().isEmpty());
+    assertThat(leader).as("the new shard's leader").isNotEmpty();
+  }
+
+  private static void stallTheNodes(LocalCluster cluster) throws InterruptedException {
+    List<Runnable> thaws = cluster.nodes().stream().map(Standstill.FROZEN::strike).toList();
+    Thread.sleep(Duration.ofSeconds(3));
+    thaws.forEach(Runnable::run);
+  }
+
+  private void assertGoesOnWithoutTheLastWitness(Send send, Conversation ward) {
+    eventually(() -> send.settled().isDone() || waitsForTheLast(ward.id().shard()));
+    boolean wentOn = send.settled().isDone();
+    hospital.cluster().witnesses().getLast().start();
+    saved(send);
     assertThat(wentOn).as("a send while two of three witnesses are up").isTrue();
+  }
+
+  private boolean waitsForTheLast(int shard) {
+    LocalCluster cluster = hospital.cluster();
+    String last = "the witness at " + cluster.witnesses().getLast().address();
+    return cluster.status().getShards(shard).getWaitsFor().equals(last);
   }
 }

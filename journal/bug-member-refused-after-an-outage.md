@@ -10,7 +10,7 @@ The 15 s for which a former member waits for a lost addition had the same fault.
 **Fix.** Both waits count only the time in which the device could have learnt better (`Patience`). The 45 s do not run while a later shard is closed with no notice, or for 15 s after one.
 When they are over, the device has the relay list its seats again, and takes those in, before it refuses.
 
-**Tests.** The six of `OutagesAfterRestoreTest`, each seen to fail first. None needs the last listing, which is for a fetch that is slow over a connection that never broke. Six scripted tries on real processes had not hit the moment, which the simulator does by cutting the device off as its founding leaves.
+**Tests.** The six of `OutagesAfterRestoreTest` that end in a saved send, each seen to fail first. None needs the last listing, which is for a fetch that is slow over a connection that never broke. Six scripted tries on real processes had not hit the moment, which the simulator does by cutting the device off as its founding leaves.
 
 **Wrong guesses.** Asking `isCaughtUp()` in place of `hasCaughtUp()` is not enough: nothing asks while the device is offline, so the clock would still run.
 Nor does `mayBeSeatedLater()` help, because it is false for a member of the old part.

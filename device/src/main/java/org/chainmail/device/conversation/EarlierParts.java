@@ -17,6 +17,7 @@ import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -148,8 +149,19 @@ final class EarlierParts {
           }
           List<Entry> foundings = Stream.concat(Stream.of(first.entry), later.stream()).toList();
           LateSeat seat = new LateSeat(foundings, seating.previous, seating.entry, seating.receipt);
-          show(seat, () -> openBefore(seat.part(), foundings, seating, version));
+          Runnable next = () -> openBefore(seat.part(), foundings, seating, version);
+          show(seat, () -> showAgainIfShort(seat, next));
         });
+  }
+
+  /** A further restore may have lost the showing before the part was read. */
+  private void showAgainIfShort(LateSeat seat, Runnable then) {
+    Control.Found found = (Control.Found) Control.of(seat.foundings().getFirst());
+    if (all.headIndex(seat.part()) < found.predecessor().orElseThrow().lastAgreed().index()) {
+      show(seat, then);
+    } else {
+      then.run();
+    }
   }
 
   private void show(LateSeat seat, Runnable then) {

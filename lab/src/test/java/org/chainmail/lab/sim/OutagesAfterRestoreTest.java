@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
@@ -122,6 +124,50 @@ class OutagesAfterRestoreTest extends DisasterWard {
     world.runFor(LONG);
 
     assertSaved();
+  }
+
+  @Test
+  void oneWhoseAdmissionToTheOldPartASecondRestoreLostIsToldOfNoGap() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    send(doctor, "while she was away");
+    restoreAndGoOn();
+    List<String> told = new ArrayList<>();
+    nurse.run(
+        it ->
+            it.listen(
+                new DeviceListener() {
+                  @Override
+                  public void onMessage(Message message) {
+                    told.add(words(message));
+                  }
+
+                  @Override
+                  public void onGap(ConversationId part, long from, long through) {
+                    told.add("a gap");
+                  }
+                }));
+    settle();
+    suspend(nurse);
+    change(sister, adding(nurse));
+    List<Long> backup = relay.backUp();
+    nurse.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Question.conversationIn(Lie.parse(bytes)).filter(ward::equals).isPresent()
+                ? List.of()
+                : List.of(bytes));
+    nurse.lieOnSparesToo();
+    wake(nurse);
+    suspend(nurse);
+    nurse.setLie(ServerRole.RELAY, List::of);
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.restore(ward.shard(), backup.get(ward.shard()));
+    loseAllSince(backup);
+
+    wake(nurse);
+    resume();
+
+    assertThat(told).containsExactly("while she was away", "we go on");
   }
 
   /** Her own founding has been turned away, and she has yet to be served the winner's. */

@@ -72,11 +72,13 @@ enum Sabotage {
     };
   }
 
+  /** All but the first, since a founding that landed twice would spoil the set-up. */
   private static CodeTransform forgetLastSeq() {
     return (code, element) -> {
       code.with(element);
       if (element instanceof InvokeInstruction call && call.name().equalsString("lastSeq")) {
-        code.pop2().lconst_0();
+        MethodTypeDesc ofTwoLongs = MethodTypeDesc.ofDescriptor("(JJ)J");
+        code.lconst_1().invokestatic(ClassDesc.of(Math.class.getName()), "min", ofTwoLongs);
       }
     };
   }

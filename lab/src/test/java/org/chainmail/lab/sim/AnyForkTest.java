@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.chainmail.client.Item;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
@@ -44,6 +43,7 @@ class AnyForkTest {
   private static final int USUAL_SEEDS = 80;
   private static final String KEEPER = "records";
   private static final Set<Kind> kindsInBranches = ConcurrentHashMap.newKeySet();
+  private static final AtomicInteger textsRead = new AtomicInteger();
   private static final AtomicInteger runs = new AtomicInteger();
 
   static LongStream seeds() {
@@ -51,8 +51,9 @@ class AnyForkTest {
   }
 
   @AfterAll
-  static void theBranchesHeldEveryKindThatPeopleWrite() {
+  static void theBranchesHeldEveryKindAndTheirTextsWereRead() {
     if (runs.get() >= USUAL_SEEDS) {
+      assertThat(textsRead).hasValueGreaterThan(USUAL_SEEDS);
       assertThat(kindsInBranches)
           .containsAll(EnumSet.complementOf(EnumSet.of(Kind.FOUND, Kind.VOID)));
     }
@@ -143,11 +144,10 @@ class AnyForkTest {
     void checkSecrets() {
       for (SimulatedDevice device : staff) {
         List<String> shown = new ArrayList<>(List.of(viewOn(device).title()));
-        device.run(
-            core ->
-                Item.messagesIn(
-                        core.conversation(ward).history().between(0, viewOn(device).shown()))
-                    .forEach(message -> message.text().ifPresent(shown::add)));
+        messagesOn(device).forEach(message -> message.text().ifPresent(shown::add));
+        secrets.stream()
+            .filter(it -> shown.contains(it.text))
+            .forEach(_ -> textsRead.incrementAndGet());
         // Whoever is added on one branch is rightly given keys from before the fork.
         Predicate<Hash> hasKey =
             epoch -> !addedInABranch.contains(device.user()) && viewOn(device).keyring().has(epoch);

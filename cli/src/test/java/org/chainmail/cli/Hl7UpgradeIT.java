@@ -25,7 +25,9 @@ class Hl7UpgradeIT {
             2,
             "OBX|1|NM|NA||131|mmol/L^millimoles^L|||||F\rOBX|2|NM|G||5||||||F\rOBX|3|NM|G||25||||||F\rOBX|4|NM|CL||99||||||F\rOBX|5|NM|CA||||||||I");
     String correction =
-        result(3, "OBX|1|NM|K||4.1||||||C\rOBX|2|NM|NA||137||||||C\rOBX|3|NM|G||6||||||C");
+        result(3, "OBX|1|NM|K||4.1||||||C\rOBX|2|NM|NA||137||||||C\rOBX|3|NM|G||6||||||C")
+            // Only one that is dated after the old listener posted is certainly the newer.
+            .replace("202701080903", "299901080903");
     try (Ward next = new Ward(folder)) {
       Ward old = next.onRelease("0.5.0");
       old.up("--nodes=1");

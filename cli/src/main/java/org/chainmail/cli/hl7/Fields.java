@@ -81,6 +81,13 @@ final class Fields {
     return Lists.transform(repeats(field), Value::text);
   }
 
+  /** With the spaces that each begins with, which may line up a table. */
+  List<String> indented(int field) {
+    return Lists.transform(
+        repeats(field),
+        it -> it.text().isEmpty() ? "" : it.raw.replaceFirst("(?s)[^ ].*", "") + it.text());
+  }
+
   /** That field and all after it, as one text. */
   String from(int field) {
     String bar = String.valueOf(marks.field());

@@ -1,8 +1,10 @@
 package org.chainmail.cli.hl7;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +66,7 @@ record OrderSegments(
     List<Noted> results = new ArrayList<>();
     List<Fields> specimens = new ArrayList<>();
     List<OrderSegments> cancellations = new ArrayList<>();
+    Set<Fields> heads = new HashSet<>();
     for (int i = 0; i < segments.size(); i++) {
       Fields segment = segments.get(i);
       switch (segment.name()) {
@@ -76,6 +79,7 @@ record OrderSegments(
           if (next.filter(it -> !namesAnother(segment, it) || !(isOfTheLast || cancels(segment)))
               .isPresent()) {
             control = Optional.of(segment);
+            heads.add(segment);
             notes = new ArrayList<>();
           } else if (isOfTheLast && (hasANumber(segment) || orders.getLast().results.isEmpty())) {
             orders.add(orders.removeLast().under(segment));
@@ -129,14 +133,20 @@ record OrderSegments(
     if (!cancellations.isEmpty() || patient.fields.name().equals("PID")) {
       requireAPatient(patient.fields);
     }
-    spreadCancellations(
-        orders, segments.stream().filter(it -> it.name().equals("ORC") && cancels(it)).toList());
+    spreadCancellations(orders, segments, heads);
     orders.addAll(cancellations);
     return orders;
   }
 
-  /** Some senders give one ORC for all the requests of an order. */
-  private static void spreadCancellations(List<OrderSegments> orders, List<Fields> controls) {
+  /**
+   * Some senders give one ORC for all the requests of an order.
+   *
+   * @param heads the ORCs that come before a request of theirs, and so speak only for what follows
+   */
+  private static void spreadCancellations(
+      List<OrderSegments> orders, List<Fields> segments, Set<Fields> heads) {
+    List<Fields> controls =
+        segments.stream().filter(it -> it.name().equals("ORC") && cancels(it)).toList();
     for (int i = 0; i < orders.size(); i++) {
       OrderSegments order = orders.get(i);
       Fields request = order.request.fields;
@@ -144,9 +154,15 @@ record OrderSegments(
       if (order.control.isPresent() || (hasStatus && !order.results.isEmpty())) {
         continue;
       }
+      Optional<Fields> head =
+          segments.subList(0, segments.indexOf(request)).reversed().stream()
+              .filter(it -> it.name().equals("ORC") && !namesAnother(it, request))
+              .findFirst();
+      boolean isBare = head.isEmpty() && !hasStatus && order.results.isEmpty();
       Optional<Fields> control =
           controls.stream()
               .filter(it -> sharesANumber(it, request) && !namesAnother(it, request))
+              .filter(it -> isBare || head.equals(Optional.of(it)) || !heads.contains(it))
               .findFirst();
       if (i > 0 && !hasANumber(request) && !hasStatus && order.results.isEmpty()) {
         control = orders.get(i - 1).control.filter(OrderSegments::cancels);
@@ -211,7 +227,7 @@ record OrderSegments(
       // Anything but a comment's type shows that the note had a bar in it.
       return segment.from(4).isEmpty() || COMMENT_TYPES.contains(segment.get(4))
           ? Stream.concat(
-                  segment.whole(3).stream(),
+                  segment.indented(3).stream(),
                   segment.repeats(9).stream().map(it -> Coded.of(it).inFull()))
               .toList()
           : List.of(segment.from(3));

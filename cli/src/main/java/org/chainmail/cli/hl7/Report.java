@@ -36,8 +36,11 @@ record Report(Hash id, Hash message, int arrival, Facts facts) {
       List<Result> results) {
     /** Whether it says that there is an earlier report, which no longer holds. */
     boolean revises() {
-      return corrected
-          || results.stream().anyMatch(it -> it.effect() == Result.Effect.CANCELS_THE_ORDER);
+      return corrected || cancels();
+    }
+
+    boolean cancels() {
+      return results.stream().anyMatch(it -> it.effect() == Result.Effect.CANCELS_THE_ORDER);
     }
   }
 

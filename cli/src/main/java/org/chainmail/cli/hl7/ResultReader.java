@@ -35,7 +35,15 @@ final class ResultReader {
   private static final Pattern WHERE_FROM =
       Pattern.compile(" \\(([^()]*?)(?:(?:, )?specimen ([^()]*?))?(?:(?:, )?group ([^()]*))?\\)$");
   static final String NOTE = "\n  Note: ";
-  private static final Pattern A_NUMBER = Pattern.compile(": [<>=+\\-. ]*(\\d+(\\.\\d+)?)");
+  private static final Pattern ANY_NUMBER = Pattern.compile(": [<>=+\\-. ]*\\d");
+  private static final Pattern A_NUMBER =
+      Pattern.compile("(?>.*?: )([<>]?)=? ?([+-]?) ?(\\d*[.,]\\d+|\\d+)(.*)");
+
+  /** The rest of a ratio, and the range, time and flags that follow a unit. */
+  private static final Pattern NOT_THE_UNIT =
+      Pattern.compile(
+          "\\d| \\((range|taken) .*| ([A-Z]{1,2}|[<>]|(?i:high|low|(ab)?normal|(crit|panic)\\w*))(?= |$)");
+
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
   private static final Set<String> PROSE = Set.of("TX", "FT");
@@ -92,17 +100,31 @@ final class ResultReader {
         && group().equals(group);
   }
 
-  static boolean isANumber(String reading) {
-    return A_NUMBER.matcher(reading).find();
+  /** Anywhere in its words. */
+  static boolean mayHoldANumber(String reading) {
+    return ANY_NUMBER.matcher(reading).find();
   }
 
-  /** Whatever their flags and ranges. False unless both are numbers. */
+  static boolean isANumber(String reading) {
+    return A_NUMBER.matcher(reading).matches();
+  }
+
+  /** Whatever their flags and ranges. False unless both are numbers of one unit. */
   static boolean numbersDiffer(String reading, String other) {
     Matcher first = A_NUMBER.matcher(reading);
     Matcher second = A_NUMBER.matcher(other);
-    return first.find()
-        && second.find()
-        && Double.parseDouble(first.group(1)) != Double.parseDouble(second.group(1));
+    return first.matches()
+        && second.matches()
+        && unitIn(first).equals(unitIn(second))
+        && (numberIn(first) != numberIn(second) || !first.group(1).equals(second.group(1)));
+  }
+
+  private static double numberIn(Matcher reading) {
+    return Double.parseDouble(reading.group(2) + reading.group(3).replace(',', '.'));
+  }
+
+  private static String unitIn(Matcher reading) {
+    return NOT_THE_UNIT.matcher(reading.group(4)).replaceAll("");
   }
 
   /** Its notes, if its value is no number, and so may only point to them. */
@@ -181,7 +203,7 @@ final class ResultReader {
             " ",
             VOID.getOrDefault(status, ""),
             firstOf(Coded.of(result.first(3)).withOtherWords(), "Unnamed result") + ":",
-            onlyConfirms() ? CONFIRMED : value(),
+            onlyConfirms() ? CONFIRMED : laidOut(),
             Coded.of(result.first(6)).asUnit(),
             bracketed(after("range ", String.join(", ", result.whole(7)))),
             joined(
@@ -202,6 +224,15 @@ final class ResultReader {
         line,
         isShown ? NOTE.substring(1) + SHIFTED + result.asItCame() : "",
         noted.notesAsShown());
+  }
+
+  /** A table begins on a line of its own, or the result's name would shift its first row. */
+  private String laidOut() {
+    String text = String.join("\n", result.indented(5));
+    if (!isProse() || text.isBlank()) {
+      return value();
+    }
+    return text.contains("\n") && text.contains("  ") ? "\n" + text : text;
   }
 
   /** As by a bar in its value that was not escaped. */

@@ -14,6 +14,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,6 +90,7 @@ final class Standing {
   private final Map<Piece, String> values = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
   private final Map<Piece, String> notes = new HashMap<>();
+  private final Map<Hash, String> orderNotes = new HashMap<>();
   private final ListMultimap<Reading, Entry> byReading = ArrayListMultimap.create();
   private final ListMultimap<Twins, Entry> byTwins = ArrayListMultimap.create();
   private final Set<Line> lines = new HashSet<>();
@@ -118,6 +120,12 @@ final class Standing {
   Standing(Collection<Report> all, Map<Piece, String> words, Map<Piece, String> struck) {
     this.struck = struck;
     reports = all.stream().sorted(Report.OLDEST_FIRST).toList();
+    for (Report report : reports) {
+      String said = "\n" + words.getOrDefault(new Piece(report.id(), Piece.NOTES), "");
+      if (said.contains(ResultReader.NOTE)) {
+        orderNotes.put(report.id(), said.substring(said.indexOf(ResultReader.NOTE)));
+      }
+    }
     List<Entry> entries = entries();
     entries.stream()
         .filter(it -> words.containsKey(it.piece))
@@ -135,6 +143,9 @@ final class Standing {
     entries.stream()
         .filter(it -> it.result.subject().equals(Subject.NONE) && it.result.effect().leavesAll())
         .forEach(it -> doubtNotesOf(it, words));
+    reports.stream()
+        .filter(it -> it.facts().corrected() && !it.facts().cancels() && !it.isImported())
+        .forEach(this::doubtOtherHeadings);
   }
 
   /** Oldest first. */
@@ -274,6 +285,18 @@ final class Standing {
     boolean namesASample =
         !later.result.subject().taken().isEmpty()
             || orderOf(later).sample().stream().anyMatch(it -> !it.isEmpty());
+    // A line that corrects, or ends a preliminary one, shows that its sample was reported before.
+    boolean followsUp =
+        corrections.containsEntry(later.report.id(), later.piece)
+            || old.result.stage() == Stage.PRELIMINARY;
+    Names taken = later.result.subject().taken();
+    boolean isTheOrders = taken.isEmpty() || taken.equals(orderOf(later).taken());
+    if (namesASample
+        && !(followsUp && isTheOrders)
+        && Stream.concat(Stream.of(later), fitting.stream())
+            .noneMatch(it -> !it.report.isImported() && value.equals(values.get(it.piece)))) {
+      return true;
+    }
     return fitting.stream()
         .filter(it -> !it.report.id().equals(old.report.id()))
         .filter(it -> stands(it.piece) || inPlaceOf(it.piece).report().equals(later.report.id()))
@@ -323,6 +346,7 @@ final class Standing {
     String value = values.getOrDefault(later.piece, "");
     String before = values.getOrDefault(earlier.piece, "");
     return (earlier.result.stage() != Stage.CORRECTED || hasReplaced.contains(earlier.piece))
+        && !earlier.result.subject().isProse()
         && (Times.differ(orderOf(later).taken(), orderOf(earlier).taken())
             || Times.differ(later.result.subject().taken(), earlier.result.subject().taken()))
         && (ResultReader.numbersDiffer(value, before)
@@ -341,6 +365,7 @@ final class Standing {
   private boolean isAnotherSample(Entry earlier, List<Entry> named) {
     Names taken = earlier.result.subject().taken();
     return earlier.result.stage() == Stage.FINAL
+        && !earlier.result.subject().isProse()
         && !inDoubt.contains(earlier.piece)
         && named.stream()
             .filter(it -> it.result.stage() == Stage.FINAL)
@@ -398,7 +423,8 @@ final class Standing {
       return isCertain ? Bearing.CONTRADICTS : Bearing.MAY_CONTRADICT;
     }
     if (!isCertain
-        || (rise == 0 && mayBeTheOlder(later.report, earlier.report))
+        || mayBeTheOlder(later.report, earlier.report)
+        || mayOnlyBePending(later, earlier)
         || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
       return repeats(later, earlier) && !describesAnew(later, earlier)
           ? Bearing.NONE
@@ -416,6 +442,16 @@ final class Standing {
   private static boolean mayBeTheOlder(Report report, Report old) {
     long reported = report.facts().reportedMillis();
     return old.isImported() && reported > 0 && reported < old.facts().sentMillis();
+  }
+
+  /** A corrected report may list as preliminary what it does not correct. */
+  private boolean mayOnlyBePending(Entry later, Entry earlier) {
+    return later.result.stage() == Stage.PRELIMINARY
+        && earlier.result.effect() == Effect.GIVES_A_VALUE
+        && (stageOf(earlier).compareTo(Stage.PRELIMINARY) > 0
+            || (ResultReader.isANumber(values.getOrDefault(earlier.piece, ""))
+                && values.containsKey(later.piece)
+                && !ResultReader.mayHoldANumber(values.getOrDefault(later.piece, ""))));
   }
 
   /** An empty or pending line, or prose under a measurement's code, need not be a new value. */
@@ -436,7 +472,7 @@ final class Standing {
     return earlier.stage() == Stage.PRELIMINARY
         && later.stage().compareTo(Stage.FINAL) >= 0
         && !earlier.critical()
-        && !ResultReader.isANumber(reading);
+        && !ResultReader.mayHoldANumber(reading);
   }
 
   /** Their groups may only number them, so a shorter text may be meant to replace them all. */
@@ -478,11 +514,21 @@ final class Standing {
         && !notesDiffer(later, earlier);
   }
 
-  /** One that has only been added to, as when the ward was phoned, does not. */
   private boolean notesDiffer(Entry later, Entry earlier) {
-    String said = notes.getOrDefault(later.piece, "") + "\n";
-    String before = notes.getOrDefault(earlier.piece, "") + "\n";
-    return !said.contains(before) && !before.contains(said);
+    return conflict(notes.getOrDefault(later.piece, ""), notes.getOrDefault(earlier.piece, ""))
+        || (!ResultReader.isANumber(values.getOrDefault(later.piece, ""))
+            && !later.report.message().equals(earlier.report.message())
+            && orderNotesDiffer(later.report, earlier.report));
+  }
+
+  private boolean orderNotesDiffer(Report later, Report earlier) {
+    return conflict(
+        orderNotes.getOrDefault(later.id(), ""), orderNotes.getOrDefault(earlier.id(), ""));
+  }
+
+  /** Notes that have only been added to, as when the ward was phoned, do not. */
+  private static boolean conflict(String said, String before) {
+    return !(said + "\n").contains(before + "\n") && !(before + "\n").contains(said + "\n");
   }
 
   private boolean differs(Entry later, Entry earlier) {
@@ -558,17 +604,75 @@ final class Standing {
 
   private void doubtNotesOf(Entry heading, Map<Piece, String> words) {
     String said = words.getOrDefault(heading.piece.beside(Piece.NOTES), "");
+    if (!orderNotes.containsKey(heading.report.id())) {
+      return;
+    }
     for (Report later : reports) {
-      boolean cancels =
-          later.facts().results().stream().anyMatch(it -> it.effect() == Effect.CANCELS_THE_ORDER);
-      if (("\n" + said).contains(ResultReader.NOTE)
-          && later.facts().revises()
-          && !later.message().equals(heading.report.message())
-          && Report.OLDEST_FIRST.compare(heading.report, later) < 0
-          && later.facts().order().with(orderOf(heading)) != DIFFERENT
-          && (cancels || !said.equals(words.get(new Piece(later.id(), Piece.NOTES))))) {
-        notesInDoubt.add(heading.piece);
-        bearsOn.put(later.id(), heading.report.id());
+      if (later.message().equals(heading.report.message())
+          || Report.OLDEST_FIRST.compare(heading.report, later) >= 0
+          || later.facts().order().with(orderOf(heading)) == DIFFERENT) {
+        continue;
+      }
+      if (later.facts().revises()) {
+        if (later.facts().cancels()
+            || !said.equals(words.get(new Piece(later.id(), Piece.NOTES)))) {
+          notesInDoubt.add(heading.piece);
+          bearsOn.put(later.id(), heading.report.id());
+        }
+      } else if (stands(heading.piece) && orderNotesDiffer(later, heading.report)) {
+        doubtAllOf(later, heading.report);
+      }
+    }
+  }
+
+  /** A correction whose heading no earlier report has may put right the heading itself. */
+  private void doubtOtherHeadings(Report correction) {
+    Order order = correction.facts().order();
+    List<Report> before =
+        reports.subList(0, reports.indexOf(correction)).stream()
+            .filter(it -> !it.message().equals(correction.message()))
+            .filter(it -> order.asCorrectionOf(it.facts().order()) != DIFFERENT)
+            .toList();
+    if (before.stream().anyMatch(it -> order.with(it.facts().order()) == SAME)) {
+      return;
+    }
+    boolean mayNameAnAnalyte =
+        correction.facts().results().stream()
+            .allMatch(line -> before.stream().anyMatch(it -> sendsAgain(line, it)));
+    for (Report earlier : before) {
+      Order old = earlier.facts().order();
+      boolean isAnother =
+          order.test().with(old.test()) == DIFFERENT
+              ? !mayNameAnAnalyte
+              : order.hasAnotherSpecimenThan(old) || Times.differ(order.taken(), old.taken());
+      if (isAnother
+          && reports.stream()
+              .filter(it -> it.message().equals(correction.message()))
+              .noneMatch(it -> it.facts().order().with(old) == SAME)) {
+        doubtAllOf(correction, earlier);
+      }
+    }
+  }
+
+  private static boolean sendsAgain(Result line, Report earlier) {
+    List<Long> codes = codesOf(line.subject());
+    return !line.effect().leavesAll()
+        && earlier.facts().results().stream()
+            .map(Result::subject)
+            .filter(it -> !Collections.disjoint(codes, codesOf(it)))
+            .anyMatch(it -> agreement(line.subject(), it) != DIFFERENT);
+  }
+
+  private void doubtAllOf(Report later, Report earlier) {
+    if (resultsOf(earlier).stream().noneMatch(this::stands)) {
+      return;
+    }
+    bearsOn.put(later.id(), earlier.id());
+    for (Report report : List.of(later, earlier)) {
+      if (report.facts().results().stream().anyMatch(it -> !it.subject().equals(Subject.NONE))) {
+        inDoubt.addAll(resultsOf(report));
+      } else if (!report.facts().cancels() && orderNotes.containsKey(report.id())) {
+        notesInDoubt.addAll(resultsOf(report));
       }
     }
   }

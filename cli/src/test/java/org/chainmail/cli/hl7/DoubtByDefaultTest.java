@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The laboratory here knows what it has changed and what it has only added. The ward must too. */
@@ -228,6 +229,100 @@ class DoubtByDefaultTest extends Laboratory {
     post(report(1, "F") + "NTE|1||Carcinoma", report(2, status) + "NTE|1||Wrong patient");
 
     assertThat(standing()).contains("Carcinoma" + DOUBT, "Wrong patient");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"F, Pending", "F, 4.1", "P, Pending"})
+  void aPreliminaryLineStrikesOutNoFinalValueAndItsWordsNoNumber(String first, String value)
+      throws Exception {
+    post(
+        report(1, first, "K||6.9||||||" + first, "NA||131"),
+        report(2, "C", "K||" + value + "||||||P", "NA||141||||||C"));
+
+    assertThat(standing()).containsPattern("6.9( preliminary)?" + DOUBT).doesNotContain("131");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          TX; Benign. Nodes: 0 of 12; Carcinoma. Nodes: 3 of 12; true
+          ST; Benign. Nodes: 0 of 12; Carcinoma. Nodes: 3 of 12; true
+          TX; 0 of 12 nodes; 3 of 12 nodes; true
+          ST; 10,000 CFU mixed flora; >100,000 CFU MRSA; true
+          NM; 5|mmol/L; 90|mg/dL; true
+          NM; -2; 2; false
+          SN; <^5; ^5; false
+          NM; 5,1; 5,8; false
+          NM; .5; 5; false
+          NM; 2.1|mmol/L||LL; 5|mmol/L; false
+          NM; 2.1|mmol/L|4-7|LL; 9|mmol/L|4-8|H; false
+          """)
+  void onlyNumbersOfOneUnitMakeASeries(String type, String first, String second, boolean inDoubt)
+      throws Exception {
+    post(measured(1, type, first), measured(2, type, second));
+
+    assertThat(standing().lines()).filteredOn(it -> it.startsWith("G: ")).hasSize(2);
+    assertThat(standing().lines()).filteredOn(Draft.IN_DOUBT::equals).hasSize(inDoubt ? 2 : 0);
+  }
+
+  private String measured(int minute, String type, String fields) {
+    String toTheTime = "|".repeat(9 - fields.replaceAll("[^|]", "").length());
+    return report(minute, "F")
+        + "OBX|1|%s|G||%s%s20270108070%d".formatted(type, fields, toTheTime, minute);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          |UE|; |XR|; OBX|1|TX|UE&IMP^Impression||Fracture; OBX|1|TX|XR&IMP^Impression||Fracture
+          Left; Right; OBX|1|ST|DX||Fracture; OBX|1|ST|DX||||||||U
+          0830; 0700; OBX|1|ST|DX||Fracture; ''
+          |UE|; |XR|; NTE|1||Fracture; NTE|1||Fracture
+          """)
+  void aCorrectedHeadingPutsAllUnderTheOldOneInDoubt(
+      String part, String with, String first, String second) throws Exception {
+    String left = "0830" + "|".repeat(8) + "Left";
+    List<String> reports =
+        List.of(
+            report(1, "F").replace("0830" + "|".repeat(8), left) + first,
+            report(2, "C").replace("0830" + "|".repeat(8), left).replace(part, with) + second);
+    for (List<String> arriving : List.of(reports, reports.reversed())) {
+      chat = new PaperChat();
+      post(arriving.toArray(String[]::new));
+
+      assertThat(standing()).contains("Fracture" + DOUBT);
+      assertThat(standing().replace("Fracture" + DOUBT, "")).doesNotContain("Fracture");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UE, C", "K, C", "MG, X"})
+  void aCorrectionLeavesTheOtherTestsOfItsNumber(String test, String status) throws Exception {
+    post(
+        report(1, "F", "K||6.9", "NA||131") + "OBR|2||A1|BONE\rOBX|1|NM|CA||3.4\r",
+        report(2, status).replace("|UE|", "|" + test + "|")
+            + (status.equals("C") ? "OBX|1|NM|K||4.1" : ""));
+
+    assertThat(standing()).contains("131", "3.4").doesNotContain("131" + DOUBT, "3.4" + DOUBT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\rOBX|1|ST|C||See note"})
+  void twoFinalsAreInDoubtIfTheOrdersNotesDifferAndNotIfTheyGrow(String result) throws Exception {
+    for (String second : List.of("MRSA grown", "No growth\rNTE|2||Phoned")) {
+      chat = new PaperChat();
+      post(
+          report(1, "F") + "NTE|1||No growth" + result,
+          report(2, "F") + "NTE|1||" + second + result);
+
+      assertThat(standing().lines())
+          .filteredOn(Draft.IN_DOUBT::equals)
+          .hasSize(second.contains("MRSA") ? 2 : 0);
+    }
   }
 
   private String text(int minute, List<String> lines, boolean isNumbered) {

@@ -69,6 +69,39 @@ class OddReportsTest extends Laboratory {
     assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOrcThatHeadsRequestsCancelsNoOthers(boolean comesFirst) throws Exception {
+    String cancelled = "ORC|OC||A1\rOBR|4||A1|MG\r";
+    String others =
+        "ORC|RE||A1\rOBR|1||A1|UE\rOBX|1|NM|K||4\rOBR|2||A1|BC"
+            + "|".repeat(21)
+            + "I\rOBR|3||A1|BONE\rOBX|1|NM|CA||3.4\r";
+
+    post(headOf(1) + (comesFirst ? cancelled + others : others + cancelled));
+
+    assertThat(standingIn("7N"))
+        .filteredOn(it -> it.contains("CANCELLED"))
+        .singleElement()
+        .asString()
+        .contains("MG");
+  }
+
+  @Test
+  void aTableKeepsItsColumns() throws Exception {
+    post(
+        report(1, "F")
+            + "NTE|1||     Left\rNTE|2||Hip  1\r"
+            + "OBX|1|TX|A||     Left\rOBX|2|TX|A||Hip  2\r"
+            + "OBX|3|FT|B||     Left\\.br\\Hip  3~     4\r");
+
+    assertThat(standing())
+        .contains(
+            "Note:      Left\n  Note: Hip  1",
+            "A:      Left\nA: Hip  2",
+            "\n     Left\nHip  3\n     4");
+  }
+
   @Test
   void aContradictionPutsEveryCopyOfTheValueInDoubt() throws Exception {
     post(

@@ -12,6 +12,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release 0.5.0 kept neither a result's time nor its report's. */
@@ -53,14 +54,15 @@ class OldPostingsTest extends Laboratory {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 30})
-  void anOldCorrectionGivesWayOnlyToOneThatIsDatedAfterItWasPosted(int minute) throws Exception {
+  @CsvSource({"10, 'CORRECTED · '", "30, 'CORRECTED · '", "10, ''", "30, ''"})
+  void anOldCorrectionGivesWayOnlyToOneThatIsDatedAfterItWasPosted(int minute, String status)
+      throws Exception {
     chat.nowMillis =
         LocalDateTime.of(2027, 1, 8, 9, 20)
             .atZone(ZoneId.systemDefault())
             .toInstant()
             .toEpochMilli();
-    postAsOfOld("CORRECTED · ", "4.7");
+    postAsOfOld(status, "4.7");
 
     post(report(minute, "C", "G||7.1||||||C"));
 
@@ -69,6 +71,25 @@ class OldPostingsTest extends Laboratory {
     } else {
       assertThat(standing()).contains("G: 7.1").doesNotContain("4.7", DOUBT);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"F, 202701080850", "C, 202701080850", "F, 202701080830"})
+  void whatMayBeAnotherSampleLeavesALoneOldResult(String status, String taken) throws Exception {
+    postAsOfOld("", "2.1");
+
+    post(report(3, "C", "G||9.9||||||" + status + "|||" + taken));
+
+    assertThat(standing()).contains("G: 2.1" + DOUBT, "G: 9.9");
+  }
+
+  @Test
+  void aCorrectedLineOfTheOrdersOwnSampleStrikesOutALoneOldResult() throws Exception {
+    postAsOfOld("", "2.1");
+
+    post(report(3, "C", "G||9.9||||||C|||202701080830"));
+
+    assertThat(standing()).contains("G: 9.9").doesNotContain("2.1", DOUBT);
   }
 
   /** Leaves the message and the note that the release would. */

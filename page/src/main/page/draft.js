@@ -100,10 +100,10 @@ function inTurn(call) {
   return done;
 }
 
-/** @type {(conversation: string) => void} */
+/** @type {(conversation: string, doubtful: boolean) => void} */
 let onUnsent = () => {};
 
-/** @param {typeof onUnsent} listener hears of each message that the device does not take */
+/** @param {typeof onUnsent} listener hears of each message that the device does not take, or may not have taken */
 export function whenUnsent(listener) {
   onUnsent = listener;
 }
@@ -118,7 +118,7 @@ export class Draft {
   writing = blank();
   /** While this tab is giving it to the device. @type {"quick" | "slow" | undefined} */
   delivery;
-  /** Whether the device may have taken it, though no answer said so. */
+  /** Whether the device may have taken it, or may yet. That ends when it answers a save. */
   doubtful = false;
   #kept = "";
   /** @type {number | undefined} */
@@ -189,7 +189,7 @@ export class Draft {
     this.delivery = undefined;
     this.save();
     redraw();
-    if (this.writing.problem) onUnsent(to);
+    if (this.writing.problem) onUnsent(to, this.doubtful);
   }
 
   /** A save that fails is made again later. */
@@ -199,7 +199,7 @@ export class Draft {
 
   async saveNow() {
     const contents = this.#toKeep();
-    if (contents === this.#kept) return;
+    if (contents === this.#kept && !this.doubtful) return;
     const { id, files } = this.writing;
     const change = await api
       .conversation(this.conversation)
@@ -209,6 +209,7 @@ export class Draft {
     noteOwn(change);
     this.#kept = change.kept ? contents : "";
     if (contents && !change.kept && this.writing.id === id) this.writing = blank();
+    if (this.doubtful && this.writing.problem) onUnsent(newestPart(this.conversation), false);
     this.doubtful = false;
     void storeFiles(files);
     if (!change.kept || this.writing.sent) redraw();
@@ -232,7 +233,6 @@ export class Draft {
   /** @param {Writing} writing @param {string} to @param {Seen} seen */
   async #deliver(writing, to, seen) {
     const { id, text, urgent, strict, cites, files, dropsFile } = writing;
-    const offered = state.link === "up";
     try {
       const change = await api.conversation(to).send({
         id,
@@ -257,10 +257,11 @@ export class Draft {
       });
       noteOwn(change);
       [this.writing, this.#kept] = [blank(), ""];
+      this.doubtful = false;
       drafts.delete(this.key);
       void storeFiles(files);
     } catch (error) {
-      this.doubtful ||= offered && !(error instanceof api.ApiError && error.isRefusal);
+      this.doubtful ||= !(error instanceof api.ApiError && error.isRefusal);
       this.writing = { ...writing, problem: explain(error) };
     }
   }
@@ -331,7 +332,7 @@ export function followDrafts(latest) {
 }
 
 export function saveDrafts() {
-  for (const draft of drafts.values()) if (!draft.isKept) draft.save();
+  for (const draft of drafts.values()) if (!draft.isKept || draft.doubtful) draft.save();
   void storeFiles([]);
 }
 

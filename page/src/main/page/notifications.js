@@ -127,11 +127,12 @@ export function alertAbout(summary, before) {
 }
 
 /** @param {string} id */
-export function alertAboutUnsent(id) {
+export function alertAboutUnsent(id, doubtful = false) {
   const summary = state.conversations.get(id);
   if (!summary) return;
-  notify(summary, "Your message was not sent", "unsent");
-  state.announcement = `Your message in ${summary.title} was not sent.`;
+  const fate = doubtful ? "may not have been sent" : "was not sent";
+  notify(summary, `Your message ${fate}`, "unsent");
+  state.announcement = `Your message in ${summary.title} ${fate}.`;
 }
 
 /** The tags of all notifications that would still be true. */

@@ -2,10 +2,16 @@
 
 import { draftsIn } from "./draft.js";
 
-/** Those on which Send was pressed, and that the device did not take. @param {string} id */
-const failedIn = (id) => draftsIn(id).filter(({ writing, delivery }) => writing.sent && !delivery);
+/** Those on which Send was pressed, and that the device has not said it took. @param {string} id */
+const untakenIn = (id) => draftsIn(id).filter(({ writing, delivery }) => writing.sent && !delivery);
 
-/** How many of my messages wait for me to decide about them. @param {Summary} summary */
+/** @param {string} id */
+const failedIn = (id) => untakenIn(id).filter(({ doubtful }) => !doubtful);
+
+/** How many of my messages may or may not land. @param {Summary} summary */
+export const unknownIn = ({ id, unknown }) => unknown + untakenIn(id).filter(({ doubtful }) => doubtful).length;
+
+/** How many of my messages can never land, and wait for me to decide about them. @param {Summary} summary */
 export const unsentIn = ({ id, refused }) => refused + failedIn(id).length;
 
 /** @param {Summary} summary */

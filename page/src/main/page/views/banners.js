@@ -8,7 +8,7 @@ import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone, takesNoAnswer } from "../notifications.js";
 import { attempt, isConnecting, state } from "../state.js";
-import { hasUrgentUnsent, unsentIn } from "../unsent.js";
+import { hasUrgentUnsent, unknownIn, unsentIn } from "../unsent.js";
 import { duration, moment, nameOf, names } from "../words.js";
 import { icon } from "../parts.js";
 
@@ -27,7 +27,7 @@ export function banners() {
     .sort((a, b) => Number(hasUrgentUnsent(b)) - Number(hasUrgentUnsent(a)));
   const alarmed = elsewhere.filter((summary) => summary.alarm);
   const escaped = elsewhere.filter((summary) => summary.went > 0);
-  const doubted = elsewhere.filter((summary) => summary.unknown > 0);
+  const doubted = elsewhere.filter((summary) => unknownIn(summary) > 0);
   const lacking = elsewhere.filter(({ hindrance }) => hindrance === "withheld");
   return html`<div class="banners">
     ${first(alarmed, alarm)} ${urgent(calling)} ${first(ignored, silence)} ${first(stuck, unsent)}

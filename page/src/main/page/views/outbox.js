@@ -204,7 +204,7 @@ function failed(open, draft) {
   const { problem = "The page closed before it could go.", cites } = draft.writing;
   const corrected = cites?.kind === "correction" ? cites : undefined;
   const verdict = draft.doubtful
-    ? html`<b>Not confirmed.</b> ${problem} Sending it again cannot post it twice.`
+    ? html`<b>Not confirmed.</b> ${problem} It may still arrive, so do not write it anew. Sending it again cannot post it twice.`
     : html`<b>Not sent.</b> ${problem}`;
   return unsaved(
     "refused",
@@ -212,6 +212,6 @@ function failed(open, draft) {
     html`<span role="alert">${verdict}</span>
       ${open.canWrite ? choice("Send again", () => draft.send(open.id, open.testify())) : nothing}
       ${open.canWrite && !draft.doubtful ? choice("Edit", () => open.composer.edit(draft, corrected)) : nothing}
-      ${choice("Discard", () => draft.discard())}`,
+      ${draft.doubtful ? nothing : choice("Discard", () => draft.discard())}`,
   );
 }

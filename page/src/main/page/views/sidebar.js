@@ -11,7 +11,7 @@ import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
 import { search } from "../search.js";
 import { attempt, isAtLevelTwo, isConnecting, isMe, redraw, state } from "../state.js";
-import { draftPreview, unsentIn } from "../unsent.js";
+import { draftPreview, unknownIn, unsentIn } from "../unsent.js";
 import { newestPart, unreadInWhole, whole } from "../wards.js";
 import { calendar, timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "../parts.js";
@@ -71,6 +71,7 @@ export function sidebar() {
                 tabStop: position === 0,
                 unread: unreadInWhole(summary),
                 unsent: unsentIn(summary),
+                unknown: unknownIn(summary),
                 draft: open ? undefined : draftPreview(summary.id),
               };
               return guard([summary, today, ...Object.values(look)], () => line(summary, look));
@@ -94,7 +95,7 @@ export function sidebar() {
 const isSpare = (summary) =>
   summary.replacedBy !== undefined &&
   !summary.last &&
-  summary.pending + unsentIn(summary) === 0 &&
+  summary.pending + unknownIn(summary) + unsentIn(summary) === 0 &&
   !draftPreview(summary.id) &&
   summary.id !== state.open?.id;
 
@@ -122,10 +123,10 @@ function moveFocus(event) {
   lines[lines.findIndex((each) => each === event.target) + step]?.focus();
 }
 
-/** @typedef {{ open: boolean, tabStop: boolean, unread: number, unsent: number, draft?: string }} Look */
+/** @typedef {{ open: boolean, tabStop: boolean, unread: number, unsent: number, unknown: number, draft?: string }} Look */
 
 /** @param {Summary} summary @param {Look} look */
-const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
+const line = (summary, { open, tabStop, unread, unsent, unknown, draft }) => html`
   <li>
     <button
       class="line ${unread > 0 ? "unread" : ""} ${summary.muted ? "muted" : ""} ${summary.left ? "left" : ""}"
@@ -136,7 +137,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
       ${conversationAvatar(summary)}
       <bdi class="title">${summary.title}</bdi>
       <time>${summary.muted ? html`${icon("muted")}<span class="unseen">Muted. </span>` : nothing}${summary.last?.at ? timeOrDate(summary.last.at) : ""}</time>
-      ${preview(summary, unsent, draft)}
+      ${preview(summary, unsent, unknown, draft)}
       ${
         unread > 0
           ? html`<span class="count"
@@ -148,10 +149,11 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
   </li>
 `;
 
-/** @param {Summary} summary @param {number} unsent @param {string | undefined} draft */
+/** @param {Summary} summary @param {number} unsent @param {number} unknown @param {string | undefined} draft */
 function preview(
-  { alarm, hindrance, pending, went, unknown, toAcknowledge: [urgent], last, direct, left, patient },
+  { alarm, hindrance, pending, went, toAcknowledge: [urgent], last, direct, left, patient },
   unsent,
+  unknown,
   draft,
 ) {
   if (alarm) return html`<span class="preview alarm">${icon("alarm")} Tampering detected</span>`;

@@ -7,7 +7,7 @@ import { icon, inputOf } from "page/parts.js";
 import { work } from "page/dialogs/dialog.js";
 import { attempt, state } from "page/state.js";
 import { overdue } from "page/notifications.js";
-import { hasUrgentUnsent, unsentIn } from "page/unsent.js";
+import { hasUrgentUnsent, unknownIn, unsentIn } from "page/unsent.js";
 import { outage } from "page/views/banners.js";
 import { counted } from "page/words.js";
 import { watchIdleness } from "./idleness.js";
@@ -63,7 +63,7 @@ export function lockScreen() {
     ${warning(urgent > 0, "urgent", counted(urgent, "urgent message"))}
     ${warning(all.some((each) => overdue(each).length > 0), "urgent", "Your urgent message still waits to be acknowledged")}
     ${warning(all.some((each) => unsentIn(each) > 0), "urgent", `Your ${all.some(hasUrgentUnsent) ? "urgent " : ""}message was not sent`)}
-    ${warning(all.some(({ unknown }) => unknown > 0), "urgent", "Your message may not have been sent")}
+    ${warning(all.some((each) => unknownIn(each) > 0), "urgent", "Your message may not have been sent")}
     ${warning(all.some(({ went }) => went > 0), "urgent", "A message that was being stopped was sent after all")}
     ${outage()}
     <button class="button primary" @click=${() => attempt(unlock)}>Unlock with my passkey</button>

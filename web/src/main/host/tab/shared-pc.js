@@ -6,7 +6,7 @@ import { askToConfirm } from "page/dialogs/dialog.js";
 import { saveDraftsNow } from "page/draft.js";
 import { html } from "page/lit.js";
 import { now as hospitalTime, state } from "page/state.js";
-import { draftPreview, unsentIn } from "page/unsent.js";
+import { draftPreview, unknownIn, unsentIn } from "page/unsent.js";
 import { watchIdleness } from "./idleness.js";
 import { forgetStay, lockedStays } from "./locked-stays.js";
 import { oweSignOut } from "./provider.js";
@@ -67,7 +67,7 @@ export function watchStay(name, expiresAt) {
 
 function signOut() {
   const unfinished = [...state.conversations.values()].filter(
-    (each) => each.pending + each.went + each.unknown + unsentIn(each) > 0 || draftPreview(each.id),
+    (each) => each.pending + each.went + unknownIn(each) + unsentIn(each) > 0 || draftPreview(each.id),
   );
   // What an earlier stay left may be in a conversation that has yet to be listed.
   const unsent = lockedStays().find(({ name }) => name === stay)?.unsent ?? 0;
@@ -75,7 +75,7 @@ function signOut() {
   askToConfirm({
     title: "Sign out with messages unsent?",
     view: () =>
-      html`<p>Signing out discards all that you wrote and that has not been saved. <b>Lock</b> keeps it.</p>
+      html`<p>Signing out discards all that you wrote and that has not been saved. <b>Lock</b> keeps it. A message that is already on its way may still arrive.</p>
         <ul class="findings">
           ${unfinished.map(({ title }) => html`<li><bdi>${title}</bdi></li>`)}
         </ul>`,

@@ -44,6 +44,8 @@ record DraftRoutes(Unfinished unfinished, Uploads uploads) {
     boolean kept =
         !draft.contents().isEmpty() && !unfinished.wasSent(SendId.parse(asked.text("id")));
     if (kept) {
+      // The page will call it "not sent", so no send that is under way may finish.
+      unfinished.stopExpecting(SendId.parse(asked.text("id")));
       unfinished.put(draft);
     } else {
       unfinished.removeDraft(draft.key());

@@ -42,6 +42,7 @@ record SendRoutes(
 
   private void send(ConversationCore conversation, Call call) {
     Fields message = call.request().json();
+    unfinished.expect(call, idOf(message));
     List<UserId> mentions =
         message.objects("mentions").stream().map(it -> new UserId(it.text("user"))).toList();
     Content words = Content.of(message.text("text")).mentioning(mentions);
@@ -146,6 +147,9 @@ record SendRoutes(
     var _ = content.toPayload(); // What is too long is refused before any file is kept.
     SendOptions options = optionsOf(conversation, message);
     if (!unfinished.wasSent(options.id().orElseThrow())) {
+      if (!unfinished.isExpected(call)) {
+        throw Problem.badRequest("It was interrupted.");
+      }
       if (files.isEmpty()) {
         sendNow(conversation, content, options, seenVersions(message));
       } else if (cannotWaitFor(files.getFirst(), content)) {

@@ -29,6 +29,7 @@ final class Unfinished {
   private final Runnable onDraftsChanged;
   private final Map<String, Draft> drafts = new LinkedHashMap<>();
   private final Map<SendId, WaitingMessage> messages = new LinkedHashMap<>();
+  private final Map<Call, SendId> arriving = new LinkedHashMap<>();
   private int draftsRevision;
 
   Unfinished(
@@ -90,6 +91,20 @@ final class Unfinished {
   /** Whether Send has been pressed on the message with this id, in any tab. */
   boolean wasSent(SendId id) {
     return messages.containsKey(id) || device.outcome(id).isPresent();
+  }
+
+  /** A reply or a correction takes several steps to become a message. */
+  void expect(Call send, SendId id) {
+    arriving.keySet().removeIf(Call::isOver);
+    arriving.put(send, id);
+  }
+
+  boolean isExpected(Call send) {
+    return arriving.containsKey(send);
+  }
+
+  void stopExpecting(SendId id) {
+    arriving.values().removeIf(id::equals);
   }
 
   void put(WaitingMessage message) {

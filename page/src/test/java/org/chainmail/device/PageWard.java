@@ -151,6 +151,12 @@ public final class PageWard {
       return call("POST", target, body);
     }
 
+    /** Its answer is not waited for, so the next call comes in right behind it. */
+    public void begin(String target, Map<String, ?> body) {
+      page.handle(
+          new Request("POST", target, JsonWriter.string(body).getBytes(UTF_8)), new WholeReply());
+    }
+
     private String call(String method, String target, byte[] body) {
       WholeReply reply = new WholeReply();
       page.handle(new Request(method, target, body), reply);

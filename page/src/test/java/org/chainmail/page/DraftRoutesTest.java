@@ -2,6 +2,7 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.device.PageWard.User;
@@ -21,6 +22,21 @@ class DraftRoutesTest extends WritingTest {
 
     assertThat(doctor.texts()).containsExactly("stop dose");
     assertThat(drafts()).containsExactly("bed 4 needs a");
+  }
+
+  @Test
+  void aReplyThatThePageIsToldIsStillADraftDoesNotGoAfterwards() {
+    send(1, "which dose?", Map.of());
+    Map<String, ?> cites = Map.of("kind", "reply", "index", page().getLong("through"));
+    nurse.begin(
+        at + "send", Map.of("id", id(2), "text", "give 5 mg", "seen", 0, "cites", cites));
+
+    assertThat(keepDraft("reply", 2, "give 5 mg", List.of())).contains("\"kept\":true");
+    hospital.pass(Duration.ofSeconds(20));
+    assertThat(doctor.texts()).containsExactly("which dose?");
+
+    send(2, "give 5 mg", Map.of("draft", "reply", "cites", cites));
+    assertThat(doctor.texts()).hasSize(2);
   }
 
   @Test

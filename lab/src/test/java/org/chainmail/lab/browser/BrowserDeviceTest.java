@@ -409,6 +409,45 @@ class BrowserDeviceTest extends BrowserTest {
     assertThat(front.page().getByText("not running in this browser")).isVisible();
   }
 
+  @Test
+  void aMessageThatAStoppedTabMayYetSendIsNotCalledUnsentAndCannotBeDiscarded() throws IOException {
+    Tab behind = phone();
+    oscar.device().create("Stores", List.of(mina)).join();
+    Tab front = behind.another(site.address()).open("Triage");
+    assertThat(front.line("Stores")).isVisible();
+    // What it says to the device waits, as it does for a process that is stopped.
+    front
+        .page()
+        .evaluate(
+            """
+            () => {
+              const post = BroadcastChannel.prototype.postMessage;
+              const due = [];
+              BroadcastChannel.prototype.postMessage = function (it) { due.push([this, it]) };
+              navigator.locks.request = () => new Promise(() => {});
+              self.wake = () => {
+                BroadcastChannel.prototype.postMessage = post;
+                due.forEach(([channel, it]) => channel.postMessage(it));
+              };
+            }
+            """);
+
+    front.send("give 5 mg");
+
+    assertThat(front.message("give 5 mg")).containsText("Not confirmed");
+    assertThat(front.line("Triage")).containsText("May not be sent");
+    assertThat(front.message("give 5 mg")).not().containsText("Discard");
+    assertThat(front.find("body")).containsText("Your message in Triage may not have been sent");
+    front.line("Stores").click();
+    assertThat(front.find(".banners")).containsText("may not have been sent in Triage");
+    assertThat(front.find("body")).not().containsText("was not sent");
+
+    front.page().evaluate("wake()");
+    assertThat(front.line("Triage")).containsText("You: give 5 mg");
+    assertThat(front.open("Triage").saved("give 5 mg")).hasCount(1);
+    assertThat(front.find(".unsaved")).hasCount(0);
+  }
+
   /** As in a browser that gives no notice. */
   private static void hideWithoutFreezing(Tab tab) {
     tab.page().evaluate("delete Document.prototype.onfreeze");

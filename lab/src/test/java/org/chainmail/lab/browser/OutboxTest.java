@@ -157,6 +157,24 @@ class OutboxTest extends WardTest {
   }
 
   @Test
+  void oneThatNeverReachedTheDeviceIsCalledNotSentOnceTheDeviceSaysSo() {
+    Page page = tab.open("Triage").page();
+    page.route("**/send", Route::abort);
+    tab.send("give 5 mg");
+    assertThat(tab.line("Triage")).containsText("Not sent");
+
+    page.route("**/draft", Route::abort);
+    tab.press("Send again");
+    assertThat(tab.find(".unsaved")).containsText("Not confirmed");
+    assertThat(tab.line("Triage")).containsText("May not be sent");
+    page.unroute("**/draft");
+
+    assertThat(tab.line("Triage")).containsText("Not sent");
+    tab.press("Discard");
+    assertThat(tab.find(".unsaved")).hasCount(0);
+  }
+
+  @Test
   void aTextPassesAFileThatIsStillBeingStoredAndAReloadLosesNeither() {
     Page page = tab.open("Triage").page();
     page.route("**/file-piece?*", _ -> {});

@@ -12,6 +12,6 @@ Reading the code showed two more ways. The doubt ended once the device had kept 
 
 **Cost.** While the device is not running, a message on which Send was pressed cannot be edited or discarded.
 
-**Not covered.** The doubt is known only to the tab that sent. If *Send again* goes unanswered there, another tab goes on showing the earlier "Not sent", beside its warning that Chainmail is not running.
+**Not covered.** The doubt is known only to the tab that sent. If *Send again* goes unanswered there, another tab goes on showing the earlier "Not sent". Tabs share drafts only through the device, so this needs a channel between them. It is a known issue.
 
 **Tests.** `BrowserDeviceTest.aMessageThatAStoppedTabMayYetSendIsNotCalledUnsentAndCannotBeDiscarded`, `OutboxTest.oneThatNeverReachedTheDeviceIsCalledNotSentOnceTheDeviceSaysSo` and `DraftRoutesTest.aReplyThatThePageIsToldIsStillADraftDoesNotGoAfterwards`.

@@ -28,8 +28,7 @@ class DraftRoutesTest extends WritingTest {
   void aReplyThatThePageIsToldIsStillADraftDoesNotGoAfterwards() {
     send(1, "which dose?", Map.of());
     Map<String, ?> cites = Map.of("kind", "reply", "index", page().getLong("through"));
-    nurse.begin(
-        at + "send", Map.of("id", id(2), "text", "give 5 mg", "seen", 0, "cites", cites));
+    nurse.begin(at + "send", Map.of("id", id(2), "text", "give 5 mg", "seen", 0, "cites", cites));
 
     assertThat(keepDraft("reply", 2, "give 5 mg", List.of())).contains("\"kept\":true");
     hospital.pass(Duration.ofSeconds(20));

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 
@@ -172,6 +173,27 @@ class OutboxTest extends WardTest {
     assertThat(tab.line("Triage")).containsText("Not sent");
     tab.press("Discard");
     assertThat(tab.find(".unsaved")).hasCount(0);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the other tab says")
+  void anotherTabDoubtsItTooWhenItIsSentAgainWithoutAnAnswer() {
+    Page page = tab.open("Triage").page();
+    Tab other = tab.another(nadia.link());
+    page.route("**/send", Route::abort);
+    tab.send("give 5 mg");
+    assertThat(tab.line("Triage")).containsText("Not sent");
+    assertThat(other.line("Triage")).containsText("Not sent");
+
+    page.route("**/draft", Route::abort);
+    tab.press("Send again");
+
+    assertThat(tab.line("Triage")).containsText("May not be sent");
+    String meanwhile = other.line("Triage").innerText();
+    // A save that is still being aborted would fail the closing of the page.
+    page.unrouteAll();
+    assertThat(tab.line("Triage")).containsText("Not sent");
+    assertThat(meanwhile).as("what the other tab says").doesNotContain("Not sent");
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -87,9 +88,14 @@ final class MessageCommands {
 
     @Override
     int run(Device device) throws Exception {
+      RequestTime came = RequestTime.now();
       Conversation conversation = findToWrite(device, name);
       Message own = messageIn(device, conversation, it -> it.author().equals(device.user()));
-      Send send = Messages.withdraw(device, conversation, own, Messages.idOf(id));
+      Conversation newest = Successors.onFrom(device, conversation).getLast();
+      SendOptions options = SendOptions.DEFAULT.withId(Messages.idOf(id)).withAge(came.age());
+      Send send =
+          Messages.withdraw(
+              device, newest, own, new Printed(device, newest).sight().declareIn(options));
       int status = report(send, send.await(patience));
       if (status == Exit.PENDING) {
         tellPending();

@@ -90,16 +90,13 @@ final class Messages {
     return named.acknowledge(message);
   }
 
-  static Send withdraw(Device device, Conversation named, Message message, SendId id) {
+  static Send withdraw(Device device, Conversation newest, Message message, SendOptions options) {
     if (!message.author().equals(device.user())
         || message.content().filter(it -> !it.isRemark()).isEmpty()) {
       throw new CommandFailure(
           "#" + message.index() + " is not a message of yours, so nothing was withdrawn.");
     }
-    Conversation newest = Successors.onFrom(device, named).getLast();
-    return Content.withdrawing(message)
-        .sendTo(
-            newest, new Printed(device, newest).sight().declareIn(SendOptions.DEFAULT.withId(id)));
+    return Content.withdrawing(message).sendTo(newest, options);
   }
 
   static List<Reached> reached(DeviceAction action, Device device, Message message)

@@ -28,7 +28,6 @@ import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.client.content.Sight;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
@@ -52,8 +51,9 @@ final class PipeCommand extends DeviceAction {
 
   private static final Duration TROUBLE_INTERVAL = Duration.ofMillis(200);
 
+  private record Serving(PipeAddresses addresses, PipeSights sights, LaterWords laterWords) {}
+
   private final PipeOutput output = new PipeOutput(this);
-  private final Map<ConversationId, Piped> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
   private final Map<ConversationId, Send> lastChanges = new HashMap<>();
 
@@ -110,11 +110,13 @@ final class PipeCommand extends DeviceAction {
   /** The result is whether all that was asked for has ended in time. */
   private void serve(Device device, CompletableFuture<Boolean> result) {
     try {
-      PipeInput input = PipeInput.reading(new Lines(System.in, LINE_BYTES));
-      PipeAddresses addresses = new PipeAddresses(this, device);
+      Serving serving =
+          new Serving(
+              new PipeAddresses(this, device), new PipeSights(device), new LaterWords(device));
+      PipeInput input = PipeInput.reading(new Lines(System.in, LINE_BYTES), serving.sights);
       boolean open = true;
       while (open && canGoOn()) {
-        open = serveNext(device, addresses, input);
+        open = serveNext(device, serving, input);
       }
       result.complete(
           output.awaitOutcomes(patience)
@@ -125,7 +127,7 @@ final class PipeCommand extends DeviceAction {
   }
 
   /** False at the end of the input. */
-  private boolean serveNext(Device device, PipeAddresses addresses, PipeInput input)
+  private boolean serveNext(Device device, Serving serving, PipeInput input)
       throws IOException, InterruptedException {
     PipeInput.Line next;
     try {
@@ -137,11 +139,12 @@ final class PipeCommand extends DeviceAction {
     String line = next.text();
     try {
       if (line != null && !line.isBlank()) {
-        handle(device, addresses, PipeRequest.parse(line), next.came());
+        handle(device, serving, PipeRequest.parse(line), next);
       }
     } catch (IOException | ExecutionException | RuntimeException e) {
       output.error(PipeRequest.refIn(Strings.nullToEmpty(line)), FailureReporter.explain(e));
     }
+    serving.sights.onServed(next.then());
     return line != null;
   }
 
@@ -154,16 +157,15 @@ final class PipeCommand extends DeviceAction {
             .put("text", notice.text()));
   }
 
-  private void handle(Device device, PipeAddresses addresses, PipeRequest request, RequestTime came)
+  private void handle(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws IOException, InterruptedException, ExecutionException {
+    PipeAddresses addresses = serving.addresses;
     PagerRequests pager = new PagerRequests(this, device, addresses, output);
     if (!Objects.equals(request.op(), "count_notice")) {
       requireMemoryFor(request.id());
     }
     switch (required(request.op(), "op")) {
-      case "send" ->
-          answerOnceSettled(
-              device, request, send(device, addresses.toSend(request), request, came));
+      case "send" -> answerOnceSettled(device, request, send(device, serving, request, line));
       case "acknowledge" -> {
         Message message = messageIn(addresses.existing(request), request);
         Conversation part = device.conversation(message.conversation());
@@ -175,11 +177,14 @@ final class PipeCommand extends DeviceAction {
       }
       case "withdraw" -> {
         Message own = messageIn(addresses.existing(request), request);
+        List<Conversation> holder = List.of(device.conversation(own.conversation()));
+        PipeSights.Known known = serving.sights.of(holder, request, line.then(), line.came());
+        SendOptions options =
+            SendOptions.DEFAULT.withId(Messages.idOf(request.id())).withAge(line.came().age());
         answerOnceSettled(
             device,
             request,
-            Messages.withdraw(
-                device, device.conversation(own.conversation()), own, Messages.idOf(request.id())));
+            Messages.withdraw(device, known.part(), own, known.sight().declareIn(options)));
       }
       case "tag" -> {
         Conversation newest = newestPart(device, addresses.existing(request));
@@ -189,6 +194,7 @@ final class PipeCommand extends DeviceAction {
             request.id() == null
                 ? newest.tag(request.about())
                 : newest.tag(request.about(), SendId.parse(request.id())));
+        serving.sights.onTagged(newest, request.about());
       }
       case "reached" -> pager.showReached(request);
       case "team_call" -> pager.callTeam(request);
@@ -222,7 +228,7 @@ final class PipeCommand extends DeviceAction {
         output.emit(saved.put("event", "saved_file").put("ref", request.ref()));
       }
       case "follow" ->
-          new PipeFollow(this, device, output, it -> shown(device, it), request).start(addresses);
+          new PipeFollow(this, device, output, serving.sights::shown, request).start(addresses);
       case "list" -> list(device, request);
       default ->
           throw new CommandFailure(
@@ -318,8 +324,9 @@ final class PipeCommand extends DeviceAction {
         : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
   }
 
-  private Send send(Device device, List<Conversation> parts, PipeRequest request, RequestTime came)
+  private Send send(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws IOException, InterruptedException, ExecutionException {
+    List<Conversation> parts = serving.addresses.toSend(request);
     SendOptions options = SendOptions.DEFAULT.withStrict(request.strict());
     if (request.id() != null) {
       options = options.withId(SendId.parse(request.id()));
@@ -335,17 +342,14 @@ final class PipeCommand extends DeviceAction {
       throw new CommandFailure(
           "A \"feed\" reads nothing, so it is not \"strict\" and has no \"seen\".");
     }
-    Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
-    options =
-        request.feed() || PipeAddresses.isRepeat(device, request) // The first's sight stands.
-            ? options.asFeed()
-            : sight(device, parts, newest, request).declareIn(options);
-    if (!request.feed()
-        && request.correct() == null
-        && request.reply() == null
-        && request.about().isEmpty()) {
-      Long seen = parts.size() == 1 && newest.equals(parts.getLast()) ? request.seen() : null;
-      newest = shown(device, newest).aboutThePatientSeen(seen, newest);
+    Conversation newest;
+    if (request.feed() || PipeAddresses.isRepeat(device, request)) { // The first's sight stands.
+      newest = Successors.onFrom(device, parts.getLast()).getLast();
+      options = options.asFeed();
+    } else {
+      PipeSights.Known known = serving.sights.of(parts, request, line.then(), line.came());
+      newest = known.part();
+      options = known.sight().declareIn(options);
     }
     Path file = request.file() == null ? null : TypedPaths.parse(request.file());
     return new Composition(
@@ -356,36 +360,7 @@ final class PipeCommand extends DeviceAction {
             file,
             users(request.mention()),
             request.about())
-        .send(this, device, parts, newest, options, came);
-  }
-
-  /**
-   * An index counts in the part that was named, and says nothing of a later one. One that could
-   * count in several says nothing at all, and holds up no call.
-   */
-  private Sight sight(
-      Device device, List<Conversation> parts, Conversation newest, PipeRequest request) {
-    Long seen = request.seen();
-    Long index = seen == null ? request.reply() : seen;
-    if (index == null) {
-      return shown(device, newest).sight();
-    }
-    List<Conversation> holding =
-        parts.stream().filter(part -> shown(device, part).reaches(index)).toList();
-    if (holding.size() > 1) {
-      if (request.strict() && seen != null) {
-        throw PipeAddresses.ambiguous("seen", holding);
-      }
-      return shown(device, newest).sight();
-    }
-    Conversation named = holding.isEmpty() ? parts.getLast() : holding.getFirst();
-    if (seen != null) {
-      shown(device, named).onSeen(seen);
-    } else {
-      shown(device, named).onReply(index);
-    }
-    Piped piped = shown(device, newest);
-    return seen != null && newest.equals(named) ? piped.sightThrough(seen) : piped.sight();
+        .send(this, device, parts, newest, options, line.came(), serving.laterWords);
   }
 
   private Message messageIn(List<Conversation> parts, PipeRequest request)
@@ -424,9 +399,5 @@ final class PipeCommand extends DeviceAction {
             conversation.id(),
             _ -> Suppliers.memoizeWithExpiration(() -> cautionsAbout(conversation), AUDIENCE_LIFE))
         .get();
-  }
-
-  private Piped shown(Device device, Conversation conversation) {
-    return shown.computeIfAbsent(conversation.id(), _ -> new Piped(device, conversation));
   }
 }

@@ -140,8 +140,10 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
+      LaterWords laterWords = file == null ? null : new LaterWords(device);
       status =
-          reportWithin(patience, message.send(this, device, parts, conversation, options, came));
+          reportWithin(
+              patience, message.send(this, device, parts, conversation, options, came, laterWords));
     } else {
       // The input may go on for hours, and nobody should write into the void for that long.
       tellCautionsEarly(conversation);

@@ -237,7 +237,7 @@ class RestoreIT {
 
       assertThat(
               order
-                  .send(null, dan, List.of(part), part, options, RequestTime.now())
+                  .send(null, dan, List.of(part), part, options, RequestTime.now(), null)
                   .await(Typed.PATIENCE))
           .as("a strict send that has seen nothing of the successor")
           .isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));

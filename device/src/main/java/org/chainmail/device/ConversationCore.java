@@ -294,7 +294,7 @@ public final class ConversationCore {
   }
 
   /** With any change that waits in the outbox. Empty if the device cannot read it. */
-  private String titleAsMeant() {
+  public String titleAsMeant() {
     return new ComingTitles(parts.store).in(line()).orElseGet(() -> newestState().view().title());
   }
 

@@ -99,18 +99,26 @@ public final class Crossings {
     return isLater ? OptionalLong.of(other) : OptionalLong.empty();
   }
 
-  /** A device's own messages keep their order, except that one can wait for its file. */
+  /**
+   * A device's own messages keep their order, except that one can wait for a file. A feed's, or one
+   * that waited behind another's file, says so by skipping the very entry that it gives as seen.
+   */
   private OptionalLong writtenDuringUpload(StoredEntry message, Letter letter) {
-    if (letter.isFromFeed() || Content.chunksIn(letter.payload()).isEmpty()) {
-      return OptionalLong.empty();
-    }
     Entry entry = message.entry();
-    long from =
-        Math.max(seen(entry, Optional.of(letter)) + 1, message.index() - RecentAuthors.REACH);
-    if (from >= message.index()) {
+    long seen = seen(entry, Optional.of(letter));
+    long from = Math.max(seen + 1, message.index() - RecentAuthors.REACH);
+    long through = message.index() - 1;
+    if (letter.isFromFeed() || Content.chunksIn(letter.payload()).isEmpty()) {
+      if (seen == 0 || !letter.skipped().contains(seen)) {
+        return OptionalLong.empty();
+      }
+      from = seen;
+      through = seen;
+    }
+    if (from > through) {
       return OptionalLong.empty();
     }
-    return state.entries(from, message.index() - 1).reversed().stream()
+    return state.entries(from, through).reversed().stream()
         .filter(stored -> stored.entry().header().device().equals(entry.header().device()))
         .filter(this::counts)
         .filter(

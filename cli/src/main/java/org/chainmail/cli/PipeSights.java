@@ -1,0 +1,157 @@
+package org.chainmail.cli;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Sight;
+import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the author of a pipe's request knew. That is taken as the request comes, since by its turn
+ * its user may have read or tagged with another command.
+ */
+final class PipeSights {
+  /** A sight counts in this part, whose handle requires the patient that its author knew of. */
+  record Known(Conversation part, Sight sight) {}
+
+  /** With null for what could not be told yet. */
+  record AsItCame(@Nullable Known known, @Nullable String title, boolean isDeferred) {
+    static final AsItCame NOTHING = new AsItCame(null, null, false);
+  }
+
+  private record Tag(Optional<Patient> patient, long nanos) {}
+
+  private final Device device;
+  private final Map<ConversationId, Piped> shown = new ConcurrentHashMap<>();
+  private final Map<ConversationId, Tag> ownTags = new HashMap<>();
+
+  /** Waiting requests whose sight is yet to be taken. A later "seen" must not count for them. */
+  private final AtomicInteger deferred = new AtomicInteger();
+
+  PipeSights(Device device) {
+    this.device = device;
+  }
+
+  Piped shown(Conversation conversation) {
+    return shown.computeIfAbsent(conversation.id(), _ -> new Piped(device, conversation));
+  }
+
+  /** For each line in order, on the thread that reads them. */
+  AsItCame take(String line) throws InterruptedException {
+    String title = null;
+    try {
+      PipeRequest request = PipeRequest.parse(line);
+      if (request.feed() || !("send".equals(request.op()) || "withdraw".equals(request.op()))) {
+        return AsItCame.NOTHING;
+      }
+      if (request.conversation() != null && request.role() == null && request.user() == null) {
+        Conversation named = device.conversation(ConversationId.parse(request.conversation()));
+        if (DeviceAction.stored(named).isPresent() && !PipeAddresses.isRepeat(device, request)) {
+          title = goesByTitle(request) ? titleAsMeant(named) : null;
+          if (deferred.get() == 0 || (request.seen() == null && request.reply() == null)) {
+            return new AsItCame(now(List.of(named), request), title, false);
+          }
+        }
+      }
+    } catch (ExecutionException | RuntimeException _) {
+      // Its turn comes upon the same fault, and answers it in order.
+    }
+    deferred.incrementAndGet();
+    return new AsItCame(null, title, true);
+  }
+
+  void onServed(AsItCame request) {
+    if (request.isDeferred) {
+      deferred.decrementAndGet();
+    }
+  }
+
+  void onTagged(Conversation part, Optional<Patient> patient) {
+    ownTags.put(part.id(), new Tag(patient, System.nanoTime()));
+  }
+
+  /**
+   * At the request's turn. A tag that an earlier request has made meanwhile is its author's own.
+   */
+  Known of(List<Conversation> parts, PipeRequest request, AsItCame then, RequestTime came)
+      throws InterruptedException, ExecutionException {
+    Known known = then.known != null ? then.known : now(parts, request);
+    if (then.title == null) {
+      return known;
+    }
+    Conversation part = known.part;
+    Optional<Patient> meant = Patient.inTitle(then.title);
+    Tag own = ownTags.get(Successors.onFrom(device, part).getLast().id());
+    if (own != null && own.nanos - came.nanos() > 0) {
+      meant = own.patient;
+      part = parts.getLast().part(part.id());
+      if (meant.isPresent()) {
+        return new Known(part.requiring(new Condition.About(meant)), known.sight);
+      }
+    } else if (then.title.isEmpty()) {
+      return known;
+    }
+    return meant.equals(Patient.inTitle(titleAsMeant(part)))
+        ? new Known(part, known.sight)
+        : new Known(part.requiring(new Condition.About(meant)), known.sight);
+  }
+
+  private Known now(List<Conversation> parts, PipeRequest request)
+      throws InterruptedException, ExecutionException {
+    Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
+    if ("withdraw".equals(request.op())) {
+      return new Known(newest, shown(newest).sight());
+    }
+    Sight sight = sight(parts, newest, request);
+    Long seen = parts.size() == 1 && newest.equals(parts.getLast()) ? request.seen() : null;
+    return new Known(
+        goesByTitle(request) ? shown(newest).aboutThePatientSeen(seen, newest) : newest, sight);
+  }
+
+  private static boolean goesByTitle(PipeRequest request) {
+    return "send".equals(request.op())
+        && request.correct() == null
+        && request.reply() == null
+        && request.about().isEmpty();
+  }
+
+  private String titleAsMeant(Conversation part) {
+    return device.thread().call(core -> core.conversation(part.id()).titleAsMeant()).join();
+  }
+
+  /**
+   * An index counts in the part that was named, and says nothing of a later one. One that could
+   * count in several says nothing at all, and holds up no call.
+   */
+  private Sight sight(List<Conversation> parts, Conversation newest, PipeRequest request) {
+    Long seen = request.seen();
+    Long index = seen == null ? request.reply() : seen;
+    if (index == null) {
+      return shown(newest).sight();
+    }
+    List<Conversation> holding = parts.stream().filter(part -> shown(part).reaches(index)).toList();
+    if (holding.size() > 1) {
+      if (request.strict() && seen != null) {
+        throw PipeAddresses.ambiguous("seen", holding);
+      }
+      return shown(newest).sight();
+    }
+    Conversation named = holding.isEmpty() ? parts.getLast() : holding.getFirst();
+    if (seen != null) {
+      shown(named).onSeen(seen);
+    } else {
+      shown(named).onReply(index);
+    }
+    Piped piped = shown(newest);
+    return seen != null && newest.equals(named) ? piped.sightThrough(seen) : piped.sight();
+  }
+}

@@ -22,4 +22,5 @@ The cut was still made if the survivor had heard of no receipt after the copies 
 
 **A wrong first guess,** on paper, was to distrust any restarted replica that lacks the last term. One that is merely stopped first lacks it too, and entries with no receipt would then stay.
 
-**Cost.** Such entries can stay if both others crash in the moment between an election and its first entry.
+**A second mistake.** The first fix looked for that term in each log. A leader that had just been elected when all three crashed was then the only holder, and an entry with no receipt stayed. That failed `norIfTheyAllRestartBeforeTheyHaveHeard` in 3 runs of 56 on two cores.
+A replica that has voted in a term is no copy from before it, so the stored term now counts. That test then passed 88 times of 88, and the one for the copies 12 of 12.

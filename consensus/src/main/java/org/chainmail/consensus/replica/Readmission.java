@@ -337,8 +337,7 @@ final class Readmission {
    * survivor has heard of no receipt in it.
    */
   private static boolean isLastTermOnlyOnASurvivor(Position best, Collection<ProbeReply> all) {
-    List<ProbeReply> holders =
-        all.stream().filter(it -> it.getLast().getTerm() >= best.getTerm()).toList();
+    List<ProbeReply> holders = all.stream().filter(it -> it.getTerm() >= best.getTerm()).toList();
     return holders.size() == 1 && holders.getFirst().getServing();
   }
 

@@ -13,6 +13,9 @@ export function indexedStore(database, store) {
         const request = use(transaction.objectStore(store));
         transaction.oncomplete = () => resolve(request.result);
         transaction.onabort = () => reject(transaction.error);
+        // Safari would wait for this page to take the result, even from its back/forward cache,
+        // and keep every other page from the store meanwhile.
+        transaction.commit();
         opening.result.close();
       };
     });

@@ -68,6 +68,11 @@ class WebKitTest extends HospitalTest {
   }
 
   @Test
+  void aPageThatIsLeftInTheMiddleOfAWriteDoesNotHoldUpTheNext() throws Exception {
+    assertThat(play("writing", "")).isEqualTo("done");
+  }
+
+  @Test
   void awkwardTextIsShownKeptFoundAndSentWhole() throws Exception {
     AwkwardText.post(oscar, ward.id());
 

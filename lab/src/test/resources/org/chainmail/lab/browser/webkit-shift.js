@@ -94,7 +94,39 @@ const text = [
   },
 ];
 
-const parts = given("story") === "text" ? text : shift;
+/** Resolves once the page's own write waits its turn, as behind a slow disk, until the page is left. */
+async function holdUpWrite() {
+  const opening = indexedDB.open("chainmail-stays");
+  await new Promise((opened) => (opening.onsuccess = opened));
+  const ahead = opening.result.transaction("copy", "readwrite");
+  const keepBusy = () => void (ahead.objectStore("copy").count().onsuccess = keepBusy);
+  keepBusy();
+  addEventListener("pagehide", () => ahead.abort());
+  const { put } = IDBObjectStore.prototype;
+  await new Promise((asked) => {
+    IDBObjectStore.prototype.put = function (...what) {
+      asked(undefined);
+      return put.apply(this, what);
+    };
+    void type("Half a thought");
+  });
+}
+
+const writing = [
+  async () => {
+    await press("This is a shared computer");
+    await enter("Sign in");
+    await holdUpWrite();
+    location.assign("?elsewhere");
+  },
+  async () => {
+    await enter("Unlock");
+    await send("From the next page");
+    await report("done");
+  },
+];
+
+const parts = { shift, text, writing }[given("story")] ?? [];
 
 addEventListener("error", ({ message }) => report(message));
 addEventListener("unhandledrejection", ({ reason }) => report(reason));

@@ -6,4 +6,6 @@
 
 **Fix.** A preliminary line only puts a final value in doubt. So do preliminary words after a number.
 
+**Left.** "Pending" with status F or C still replaces a value (`pending-replaces-a-value.py`).
+
 **Test.** `DoubtByDefaultTest.aPreliminaryLineStrikesOutNoFinalValueAndItsWordsNoNumber`, which failed first.

@@ -6,6 +6,6 @@
 
 **Fix.** A later result that names a sample puts the old one in doubt, unless it is a corrected line (or ends a preliminary one) with no time or site but its order's. Times are compared whatever the status. `Hl7UpgradeIT` now dates its correction after the old posts, and asserts the same.
 
-**Cost.** A laboratory that dates every line gets doubts, and no strikes, on what 0.5.0 posted. A corrected line that arrives before its own first report can still strike out a lone old result of another specimen.
+**Cost.** A laboratory that dates every line gets doubts, and no strikes, on what 0.5.0 posted. A corrected line that arrives before its own first report can still strike out a lone old result of another specimen (`correction-strikes-another-specimen.py`). An older correction can still strike out a newer if the laboratory's clock is ahead (`older-correction-strikes-a-newer.py`).
 
 **Test.** `OldPostingsTest`, which failed first.

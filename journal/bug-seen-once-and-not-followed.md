@@ -28,4 +28,6 @@
 
 Urgent text of exactly 128 KiB is refused as 7 bytes too long, since `Payload` counts the urgency with the text. Readers apply the same limit, so raising it changes a format (`SmallFaultsTest`).
 
-Three more are limits in the manual, and were not tried again. A hold that a thief's keeper has lifted must be [placed again](../docs/keys.md). A position in a film inside a ZIP, or in a sound file, is [not removed](../docs/messages.md). Devices that were away are stranded if the authority's `relays` [lists only drained nodes](bug-093-offline-through-replacement.md).
+A hold that a thief's keeper has lifted must be [placed again](../docs/keys.md) (`thief-lifts-a-hold-for-good.py`).
+
+Two more are limits in the manual, and were not tried again. A position in a film inside a ZIP, or in a sound file, is [not removed](../docs/messages.md). Devices that were away are stranded if the authority's `relays` [lists only drained nodes](bug-093-offline-through-replacement.md).

@@ -18,6 +18,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
@@ -519,6 +520,31 @@ class VersionsTest extends RestorableWard {
 
     assertThat(held(nurse, "10 units").overtakenBy())
         .isEqualTo(waited ? OptionalLong.of(seen + 1) : OptionalLong.empty());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what overtook the words")
+  void soAreWordsThatWaitedWithNoFile() {
+    assertMarkedAfterAStop(Content.of("10 units"), false);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what overtook the words")
+  void soIsAFeedsFile() {
+    assertMarkedAfterAStop(Content.of("10 units").with(file("chart")), true);
+  }
+
+  private void assertMarkedAfterAStop(Content late, boolean isAFeeds) {
+    post(doctor, Content.of("admitted"));
+    long seen = held(doctor, "admitted").index();
+    post(doctor, Content.of("STOP insulin"));
+    SendOptions options = isAFeeds ? PATIENT.asFeed() : PATIENT.withSeen(seen);
+
+    post(doctor, ward, late, options.withAge(Duration.ofMinutes(5)));
+
+    assertThat(held(nurse, "10 units").overtakenBy())
+        .as("what overtook the words")
+        .hasValue(seen + 1);
   }
 
   private void tag(Patient patient) {

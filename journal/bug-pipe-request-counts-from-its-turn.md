@@ -14,4 +14,4 @@
 
 **Limits.** A request that names a `user` or a `role` has its sight taken at its turn, as has one with `seen` or `reply` behind it. A `tag` counts from its turn. A Java program's message is marked only if it has a file and is no feed's.
 
-**Tests.** `HeldUpIT`, `AgedSendsTest`. The limits are known issues: `waiting-tag-overrides-a-later-one.py`, `waiting-request-to-a-user-is-not-crossed.py` and `VersionsTest`. None of those tries a `role`.
+**Tests.** `HeldUpIT`, `AgedSendsTest`. Known issues show what is left: `waiting-request-to-a-user-is-not-crossed.py` and `VersionsTest`. None of those tries a `role`.

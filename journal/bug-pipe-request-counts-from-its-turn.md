@@ -12,6 +12,6 @@
 
 **Cost.** A request that waited also waits for later words that are ahead of it in the outbox, until it expires. If it has no file, it is shown as crossed too.
 
-**Limits.** A request that names a `user` or a `role` has its sight taken at its turn, as has one with `seen` or `reply` behind it. A `tag` counts from its turn. A Java program's message is marked only if it has a file and is no feed's.
+**Limits.** A request that names a `user` or a `role` has its sight taken at its turn, as has one with `seen` or `reply` behind it. A Java program's message is marked only if it has a file and is no feed's.
 
 **Tests.** `HeldUpIT`, `AgedSendsTest`. Known issues show what is left: `waiting-request-to-a-user-is-not-crossed.py` and `VersionsTest`. None of those tries a `role`.

@@ -6,8 +6,8 @@
 
 **Cause.** The gateway answered `NOT_FOUND` for any shard beyond its own count. Devices take that answer to come from a quorum read: for a read it means a rollback, and for a chunk that the file is gone.
 
-**Fix.** The gateway answers `UNAVAILABLE`, so devices ask again. That also serves devices of 0.5.0. A founding in an invented shard still ends by the count in the node's welcome.
+**A fix that was undone.** The gateway answered `UNAVAILABLE`, so that devices asked again. An independent check by a model then showed, on real processes, that one send to a mistyped id waited for ever. That device never counted as caught up again, and after a restore it could send nothing. That is worse than a wrong state which needs a node with an old map.
 
-**Cost.** A ward whose shard really is missing from the map waits as one with no leader does.
+**Left to try.** The gateway could ask the map's leader before it says that a shard does not exist.
 
-**Test.** `UnheardOfShardTest`, in the simulation. All three seeds failed before.
+**Test.** `UnheardOfShardTest`, in the simulation, which is expected to fail.

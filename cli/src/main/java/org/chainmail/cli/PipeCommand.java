@@ -188,6 +188,7 @@ final class PipeCommand extends DeviceAction {
       }
       case "tag" -> {
         Conversation newest = newestPart(device, addresses.existing(request));
+        serving.sights.requireNoTagSince(newest, line.then(), line.came());
         answerOnceSettled(
             device,
             request,

@@ -50,6 +50,9 @@ final class PipeSights {
     String title = null;
     try {
       PipeRequest request = PipeRequest.parse(line);
+      if ("tag".equals(request.op())) {
+        return new AsItCame(null, titleToBeTagged(request), false);
+      }
       if (request.feed() || !("send".equals(request.op()) || "withdraw".equals(request.op()))) {
         return AsItCame.NOTHING;
       }
@@ -75,6 +78,35 @@ final class PipeSights {
     }
   }
 
+  private @Nullable String titleToBeTagged(PipeRequest request)
+      throws InterruptedException, ExecutionException {
+    if (request.conversation() == null || PipeAddresses.isRepeat(device, request)) {
+      return null;
+    }
+    Conversation named = device.conversation(ConversationId.parse(request.conversation()));
+    return DeviceAction.stored(named).isPresent()
+        ? titleAsMeant(Successors.onFrom(device, named).getLast())
+        : null;
+  }
+
+  /** At a tag's turn. It must not overwrite one that its author cannot have known of. */
+  void requireNoTagSince(Conversation newest, AsItCame then, RequestTime came) {
+    if (then.title == null || then.title.isEmpty()) {
+      return;
+    }
+    Optional<Patient> known =
+        ownTagSince(newest, came).map(Tag::patient).orElse(Patient.inTitle(then.title));
+    if (!known.equals(Patient.inTitle(titleAsMeant(newest)))) {
+      throw new CommandFailure(
+          "The conversation's patient changed while this request waited. Nothing was done.");
+    }
+  }
+
+  private Optional<Tag> ownTagSince(Conversation newest, RequestTime came) {
+    return Optional.ofNullable(ownTags.get(newest.id()))
+        .filter(own -> own.nanos - came.nanos() > 0);
+  }
+
   void onTagged(Conversation part, Optional<Patient> patient) {
     ownTags.put(part.id(), new Tag(patient, System.nanoTime()));
   }
@@ -90,9 +122,9 @@ final class PipeSights {
     }
     Conversation part = known.part;
     Optional<Patient> meant = Patient.inTitle(then.title);
-    Tag own = ownTags.get(Successors.onFrom(device, part).getLast().id());
-    if (own != null && own.nanos - came.nanos() > 0) {
-      meant = own.patient;
+    Optional<Tag> own = ownTagSince(Successors.onFrom(device, part).getLast(), came);
+    if (own.isPresent()) {
+      meant = own.get().patient;
       part = parts.getLast().part(part.id());
       if (meant.isPresent()) {
         return new Known(part.requiring(new Condition.About(meant)), known.sight);

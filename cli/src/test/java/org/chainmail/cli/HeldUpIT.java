@@ -52,6 +52,36 @@ class HeldUpIT extends SharedWard {
   }
 
   @Test
+  void aTagDoesNotOverwriteOneThatWasMadeMeanwhile() throws Exception {
+    holdUp(request("tag", "stale", "'patient':'Bob','patient_number':'H3'"));
+    ward.as("ada", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
+    release();
+
+    assertThat(answerTo("stale").toString()).contains("Nothing was done");
+    long index =
+        ward.as("ada", "send", chat, "give", "--json")
+            .succeeds()
+            .lines()
+            .getFirst()
+            .get("index")
+            .asLong();
+    assertThat(ward.read("ben", chat))
+        .filteredOn(it -> it.path("index").asLong() == index)
+        .singleElement()
+        .satisfies(it -> assertThat(it.path("text").asText()).contains("Zed"));
+  }
+
+  @Test
+  void twoTagsThatWaitTogetherAreBothSaved() throws Exception {
+    holdUp(
+        request("tag", "first", "'patient':'Bob','patient_number':'H3'"),
+        request("tag", "second", "'patient':'Zed','patient_number':'H2'"));
+    release();
+
+    assertThat(Stream.of("first", "second").map(this::outcomeOf)).containsOnly("saved");
+  }
+
+  @Test
   void itIsGivenOneWhomAnEarlierRequestTags() throws Exception {
     holdUp(
         request("tag", "again", "'patient':'Zed','patient_number':'H2'"),

@@ -11,6 +11,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.protocol.ConversationId;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnheardOfShardTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  @KnownIssue(failsAt = "what the ward waits for")
   void aDeviceThereSeesNoRollbackAndCatchesUpOnceTheNodeHasHeard(long seed) {
     SimulatedWard it = new SimulatedWard(seed);
     int added = it.site.relay().shardCount();
@@ -45,7 +47,9 @@ class UnheardOfShardTest {
     it.settle();
 
     Status status = it.ask(it.nurse, core -> core.conversation(ward).history().summary().status());
-    assertThat(status.waitingFor()).doesNotContain(Status.Wait.SUCCESSOR);
+    assertThat(status.waitingFor())
+        .as("what the ward waits for")
+        .doesNotContain(Status.Wait.SUCCESSOR);
 
     late.knowOfAtMost(added + 1);
     it.settle();

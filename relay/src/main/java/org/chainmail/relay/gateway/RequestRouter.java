@@ -216,14 +216,8 @@ final class RequestRouter {
   }
 
   private void forward(Session session, DeviceFrame frame, int shard) {
-    if (shard < 0 || shard >= Cluster.MAX_SHARDS) {
+    if (shard < 0 || shard >= cluster.shardCount()) {
       fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no shard " + shard));
-      return;
-    }
-    if (shard >= cluster.shardCount()) {
-      // This node's map may be old, and devices take NOT_FOUND for a loss.
-      String detail = "this node has not heard of shard " + shard;
-      fail(session, frame, Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
       return;
     }
     Outlook outlook = frame.hasAppend() ? session.offers().onRun(frame.getAppend()) : Outlook.CLEAR;

@@ -8,4 +8,4 @@
 
 **Fix.** The pipe notes the title as it reads a `tag`, and answers with an error if the patient has changed by its turn, unless by an earlier line of that pipe.
 
-**Tests.** `HeldUpIT.aTagDoesNotOverwriteOneThatWasMadeMeanwhile`, and `twoTagsThatWaitTogetherAreBothSaved` against a needless refusal. The first was not run without the fix; the finder's script failed before it.
+**Tests.** `HeldUpIT.aTagDoesNotOverwriteOneThatWasMadeMeanwhile`, and `twoTagsThatWaitTogetherAreBothSaved` against a needless refusal. The first was not run without the fix, but two scripts of the same steps showed the bug before it.

@@ -180,6 +180,7 @@ class ResumedMemoryTest {
   }
 
   @Test
+  @Hospital.Witnesses(1)
   @KnownIssue(failsAt = "an order that had no receipt")
   void norIfTheyAllCrashBeforeTheyHaveMissedTheWitnesses() throws IOException {
     LocalCluster cluster = hospital.cluster();
@@ -196,7 +197,8 @@ class ResumedMemoryTest {
     assertThat(give.settled()).isNotDone();
     ann.suspend();
 
-    cluster.nodes().forEach(Server::kill);
+    // A kill could come before any machine has synced the order, which is then rightly cut off.
+    cluster.nodes().forEach(Server::stop);
     for (Server node : cluster.nodes()) { // As if it had died before it could note that.
       Path replica = node.dataDir().resolve("shard-" + shard);
       Disk.write(

@@ -4,6 +4,7 @@ from harness import *
 up()
 ward = new_ward("ada", "ben")
 dev("ada", "send", ward, "hello")
+assert settled()  # A third that was slow to start may still be shunned, and so not be awaited.
 if CONTROL:
     kill("n3")
     time.sleep(10)

@@ -77,7 +77,6 @@ class DoubtfulTailTest {
     Credentials reader = hospital.enrol("ben");
     Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
     saved(ward.send("admit"));
-    Server leader = leaderOf(ward);
     Path backup = copies.resolve("backup");
     List<Server> servers =
         Stream.concat(cluster.nodes().stream(), cluster.witnesses().stream()).toList();
@@ -88,6 +87,7 @@ class DoubtfulTailTest {
     }
     servers.forEach(Server::resume);
     long index = saved(ward.send("give dose")).index();
+    Server leader = leaderOf(ward); // One from before the pause may since have fallen behind.
     ann.close();
     servers.forEach(Server::kill);
     // Release 0.3.0 copied the whole log.

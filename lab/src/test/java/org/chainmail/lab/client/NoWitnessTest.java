@@ -21,6 +21,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class NoWitnessTest {
   private static final Duration LONGER_THAN_A_LINK_IS_TRUSTED = Duration.ofSeconds(15);
+  private static final Duration SHORT_STALL = Duration.ofSeconds(3);
+
+  /** A witness times a silence from when it read the last ping, which a busy one does late. */
+  private static final Duration STALL_THAT_NO_WITNESS_MISSES = Duration.ofSeconds(7);
 
   @RegisterExtension final Hospital hospital = new Hospital();
 
@@ -82,7 +86,7 @@ class NoWitnessTest {
     cluster.witnesses().getLast().kill();
     try {
       for (String order : List.of("give dose", "stop dose")) {
-        stallTheNodes(cluster);
+        stallTheNodes(cluster, SHORT_STALL);
 
         saved(ward.send(order));
       }
@@ -116,9 +120,10 @@ class NoWitnessTest {
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
     saved(ward.send("give dose"));
     cluster.witnesses().subList(1, 3).forEach(Server::kill);
-    stallTheNodes(cluster);
-    eventually(() -> cluster.status().getShards(ward.id().shard()).getLeader().isEmpty());
+    stallTheNodes(cluster, STALL_THAT_NO_WITNESS_MISSES);
+    // A leader that outlasts the stall finds that it has no witness only by committing something.
     Send stop = ward.send("stop dose");
+    eventually(() -> cluster.status().getShards(ward.id().shard()).getLeader().isEmpty());
     cluster.witnesses().get(1).start();
 
     assertGoesOnWithoutTheLastWitness(stop, ward);
@@ -133,7 +138,7 @@ class NoWitnessTest {
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));
     saved(ward.send("give dose"));
     cluster.witnesses().getLast().kill();
-    stallTheNodes(cluster);
+    stallTheNodes(cluster, STALL_THAT_NO_WITNESS_MISSES);
     saved(ward.send("stop dose"));
     int added = cluster.status().getShardsCount();
     cluster.command(ClusterCommand.newBuilder().setGrowToShards(added + 1).build());
@@ -147,9 +152,10 @@ class NoWitnessTest {
     assertThat(leader).as("the new shard's leader").isNotEmpty();
   }
 
-  private static void stallTheNodes(LocalCluster cluster) throws InterruptedException {
+  private static void stallTheNodes(LocalCluster cluster, Duration stall)
+      throws InterruptedException {
     List<Runnable> thaws = cluster.nodes().stream().map(Standstill.FROZEN::strike).toList();
-    Thread.sleep(Duration.ofSeconds(3));
+    Thread.sleep(stall);
     thaws.forEach(Runnable::run);
   }
 

@@ -15,5 +15,6 @@ A `sync` that named a row as not invited did invite it when it was run again.
 
 A bare `invite LOGIN` stays open, and no fix keeps earlier programs working. They ask for an owner's second device in the same words, from the same directory, so whatever refuses one refuses the other.
 To demand a name for every newcomer breaks them too, and a question at a terminal would stop a script that is run from one.
+The manual itself has both: `invite trial1` for a newcomer, and `invite alice --qr` for a second device. The Java call alone could refuse, which would make `NamesakeTest` pass and leave the operator's command as it is, so that was not done.
 
 **Tests.** In `ListSlipsTest`, `confirmingAChangeThatIsNotMade…` and `aSecondSync…`. Both failed first.

@@ -8,6 +8,6 @@
 
 **Attempt.** Notes followed the clock only forward, and this case passed. But a clock that is set back may be right, and stay so. After a restart, calls then outlasted their shift (`CallAgeTest`), and a backup who was being called stopped being called (seed 26 of the random steps in `WhoIsCalledTest`). The attempt was undone.
 
-**Open.** Left to try: keep both dates, and let the next process take the later one that is not in its future. That changes what is stored.
+**Open.** It [needs a new format](what-needs-a-new-format.md#a-call-and-a-clock-that-moves-between-two-runs).
 
 **Test.** `WhoIsCalledTest.callsOutlastARestartThatPutsASlowClockRight`, expected to fail.

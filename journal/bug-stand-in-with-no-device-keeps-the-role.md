@@ -13,6 +13,6 @@ Marking the timetable's handover as one by hand. If it were dated just after the
 
 **Cost.** A stand-in who comes off the rota now gives way to his backup, where the role was left vacant. If a restore loses part of the role's record and the timetable signed the newest handover, the shift takes over.
 
-**Left.** A role that has no times [changes hands only by hand](bug-role-without-times-keeps-a-holder-with-no-device.md).
+**Left.** A role that has no times [was mended later](bug-role-without-times-keeps-a-holder-with-no-device.md).
 
 **Tests.** In `WhoIsCalledTest`, `aStandInWhoLosesHisOnlyDeviceGivesWay` and the two after it, which failed first. `TimetableTest` has a restart, and a stand-in who is listed again.

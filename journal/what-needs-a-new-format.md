@@ -68,10 +68,19 @@ A closed chain can be lengthened at any time by its relay and a former admin. He
 | A removal that rolled-back witnesses forgot | Only its author | The same |
 | A former admin's removal or erasure, with a witness under a week old | Nobody that is left | The same. An entry without that signature is then void, whatever the witness's age |
 
+## A call, and a clock that moves between two runs
+
+An authority starts, and its notes of open calls are 13 hours old by its clock. Either the clock has moved and it must call, or it was down or has been restored from last night's backup, and must not. It holds the same bytes in each case.
+Calling in both would wake and page people for yesterday's answered messages after an ordinary restore. Dating the notes only forward [was tried](bug-restart-with-the-right-time-ends-calls.md).
+
+**Design.** While its clock stands set back, a run keeps one more note, renewed each minute: by how much, and the time by the clock as it was. A run that starts past that time takes the setting for undone. It starts `CallClock` that much behind, and the present code dates the notes again.
+That mends only a clock that was set during the last run. For one that was wrong from its start, or is wrong now, a node must say by its steady clock how long ago it last heard from the authority.
+
 ## The rest
 
 | Issue | Why today's messages cannot | Design |
 |---|---|---|
+| An urgent text within 7 bytes of 128 KiB | Every type that can say "urgent" spends those bytes, and readers apply the limit to the whole payload. Those of 0.5.0 could not read a longer one, so would miss the call | From a new feature level, the payload's limit leaves room beside the text |
 | A key whose only holder is revoked | No copy is left but on a device that may be a thief's | The witnesses store an epoch's wraps before its receipt, and delete those of revoked devices |
 | A new device, one colleague's messages, and both witnesses down | She may be the one whose removal was lost. A second member's grant is unsigned, and does not say that it asked the witnesses | A request that a member's device answers by signing that it has |
 | A founder leaves out the order of service | Neither the level's item in the revocation list nor a founding has a date, so hers is an honest one of level 1 | The restore notice names the level |

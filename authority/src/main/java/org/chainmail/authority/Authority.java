@@ -41,6 +41,7 @@ import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RevocationArchive;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.RootKey;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -410,6 +411,11 @@ public final class Authority implements AutoCloseable {
               .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
       return handover;
     }
+  }
+
+  /** The caller holds the ledger's lock. */
+  void lapse(Map<UserId, Rota.Lapse> byRole) throws IOException {
+    decree(decreer.withLapses(byRole));
   }
 
   private Decreed decree(DirectoryChange.Builder change) throws IOException {

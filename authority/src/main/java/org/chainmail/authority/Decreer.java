@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
@@ -306,18 +305,30 @@ final class Decreer {
     enact(Rota.issue(role, name, people, patience, serial, lapse, key), change);
   }
 
-  /** Those whom the newest handover names, and who are listed again after coming off the rota. */
+  /** Those whom the newest handover names, and who are listed though they have lost that place. */
   private Optional<Rota.Lapse> lapseOf(Rota old, List<UserId> people) {
     Duty duty = new Duty(old, directory.decrees().newestHandover(old.role()));
-    List<UserId> back =
-        duty.handover().stream()
-            .map(Handover::request)
-            .flatMap(named -> Stream.concat(Stream.of(named.holder()), named.backup().stream()))
-            .filter(user -> people.contains(user) && !duty.stillCounts(user))
-            .toList();
-    return back.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Rota.Lapse(duty.handoverSerial(), back));
+    return duty.lapseOf(user -> people.contains(user) && !duty.stillCounts(user));
+  }
+
+  /** Unlike a handover, this outranks nothing that a restore has lost. */
+  DirectoryChange.Builder withLapses(Map<UserId, Rota.Lapse> byRole) {
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    byRole.forEach(
+        (role, lapse) -> {
+          Rota old = directory.decrees().rota(role).orElseThrow();
+          enact(
+              Rota.issue(
+                  role,
+                  old.name(),
+                  old.people(),
+                  old.patienceSeconds(),
+                  serialWithout(old, 1),
+                  Optional.of(lapse),
+                  key),
+              change);
+        });
+    return change;
   }
 
   /** Leavers come off every rota, and keep no records. */

@@ -54,6 +54,7 @@ final class Office implements Service {
     threads.every(RESIGN_INTERVAL, authority.certifier()::forgetOldSignIns);
     threads.every(Duration.ofSeconds(1), this::replaceHeadFromFuture);
     threads.every(Duration.ofSeconds(1), () -> devices.pager.keepTimetables(copies));
+    threads.every(Duration.ofSeconds(1), () -> devices.pager.passOverThoseWithNoDevice(copies));
   }
 
   /** Whether the office would keep something for the connection: a mirror's place, or a draft. */

@@ -139,6 +139,19 @@ final class PagerDesk implements AutoCloseable {
     }
   }
 
+  /** To be called every second. It waits as {@link #keepTimetables} does. */
+  void passOverThoseWithNoDevice(Copies copies) throws IOException, InterruptedException {
+    if (timekeeper.lapsesDue(authority.nowMillis()).isEmpty()) {
+      return;
+    }
+    copies.requireFollowed();
+    if (copies.whyBehind().isEmpty()) {
+      synchronized (authority.ledger()) {
+        authority.lapse(timekeeper.lapsesDue(authority.nowMillis()));
+      }
+    }
+  }
+
   @Override
   public void close() {
     waker.close();

@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decree;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
@@ -331,6 +333,30 @@ class SalvageTest {
                 .getSigned()
                 .getRecordsList())
         .containsExactly(Protos.bytes(next.encode()), Protos.bytes(lost.encode()));
+  }
+
+  @Test
+  void anEarlierHolderWhoLosesHisPlaceTakesNothingFromALostHandoverOrRota() throws IOException {
+    UserId holder = ann.certificate().subject();
+    list("ICU", holder, BEN);
+    Handover earlier =
+        hospital.authority.handOver(
+            Handover.Request.sign(role, Head.ZERO, BEN, Optional.empty(), ann));
+    backup = Files.readAllBytes(file());
+    take(earlier.head());
+    list("ICU", holder, BEN, CY);
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revoke(BEN, bensPhone.id());
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> directory().decrees().duty(role).orElseThrow().holder().isEmpty());
+
+    handBack(held);
+
+    Duty duty = directory().decrees().duty(role).orElseThrow();
+    assertThat(duty.holder()).contains(holder);
+    assertThat(duty.rota().people()).containsExactly(holder, BEN, CY);
+    assertThat(directory().stands(duty.rota())).isTrue();
   }
 
   @Test

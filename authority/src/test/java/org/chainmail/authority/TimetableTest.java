@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.authority.rota.Timekeeper;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
@@ -159,6 +160,32 @@ class TimetableTest {
     load(shift(2, 3, "bob"));
 
     assertThat(duty().holder()).contains(new UserId("cy"));
+  }
+
+  @Test
+  void beforeAnyShiftWhoeverHasNoDeviceLosesTheirPlaceUntilTheNextHandover() throws Exception {
+    load(shift(2, 3, "bob").setBackup("cy"), shift(3, 4, "ann"));
+    UserId ann = new UserId("ann");
+    UserId bob = new UserId("bob");
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), ann, Optional.of(bob), cy));
+
+    revokeDevicesOf(bob);
+    await().atMost(60, SECONDS).until(() -> duty().backup().isEmpty());
+    assertThat(duty().holder()).contains(ann);
+    hospital.device("bob");
+    revokeDevicesOf(ann);
+    awaitHolder("nobody");
+    assertThat(duty().backup()).isEmpty();
+
+    hospital.clockAhead = Duration.ofMinutes(121);
+    awaitHolder("bob");
+  }
+
+  private void revokeDevicesOf(UserId user) throws IOException {
+    for (Certificate device : hospital.authority.directory().devices(user)) {
+      hospital.authority.revoke(user, device.id());
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.chainmail.protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** An on-call role as it stands: its rota, and its newest handover. */
 public record Duty(Rota rota, Optional<Handover> handover) {
@@ -22,7 +24,7 @@ public record Duty(Rota rota, Optional<Handover> handover) {
     return rota.people().contains(user);
   }
 
-  /** Whether one whom the handover names has been on the rota ever since. */
+  /** Whether one whom the handover names is on the rota, and has not lost that place since. */
   public boolean stillCounts(UserId user) {
     return lists(user)
         && rota.lapse()
@@ -30,7 +32,20 @@ public record Duty(Rota rota, Optional<Handover> handover) {
             .isEmpty();
   }
 
-  /** Nobody holds it before its first handover, or once its holder has come off the rota. */
+  /** What the next rota must say, so that those of the holder and the backup have no place. */
+  public Optional<Rota.Lapse> lapseOf(Predicate<UserId> hasNoPlace) {
+    List<UserId> users =
+        handover.stream()
+            .map(Handover::request)
+            .flatMap(named -> Stream.concat(Stream.of(named.holder()), named.backup().stream()))
+            .filter(hasNoPlace)
+            .toList();
+    return users.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Rota.Lapse(handoverSerial(), users));
+  }
+
+  /** Nobody holds it before its first handover, or once its holder has lost that place. */
   public Optional<UserId> holder() {
     return handover.map(it -> it.request().holder()).filter(this::stillCounts);
   }

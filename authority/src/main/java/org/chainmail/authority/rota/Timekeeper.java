@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.frames.directory.AuthorityRefusal;
@@ -14,6 +15,7 @@ import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
@@ -181,6 +183,22 @@ public final class Timekeeper {
                 .filter(duty -> !duty.hasEnded())
                 .flatMap(duty -> dueFor(duty, table, nowMillis))
                 .ifPresent(due::add));
+    return due;
+  }
+
+  /** By role. Where no times apply, a holder or backup who has no device loses that place. */
+  public Map<UserId, Rota.Lapse> lapsesDue(long nowMillis) {
+    Map<UserId, Rota.Lapse> due = new TreeMap<>();
+    for (Duty duty : directory.decrees().duties()) {
+      Timetable table = byRole.getOrDefault(duty.role(), Timetable.getDefaultInstance());
+      Predicate<UserId> cannotHold = user -> !canHold(user.name(), duty);
+      if (Stream.concat(duty.holder().stream(), duty.backup().stream()).anyMatch(cannotHold)
+          && spellAt(table, nowMillis).isEmpty()
+          && directory.stands(duty.rota())) {
+        duty.lapseOf(user -> duty.lists(user) && (!duty.stillCounts(user) || cannotHold.test(user)))
+            .ifPresent(lapse -> due.put(duty.role(), lapse));
+      }
+    }
     return due;
   }
 

@@ -633,28 +633,42 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "woken at once")
   void theBackupOfARoleWithNoTimesIsWokenAtOnceIfItsHolderHasNoDevice() {
     doctor.revoke();
     world.runFor(Duration.ofMinutes(1));
     suspend(nurse, locum);
 
-    call(thread, Content.of("Bed 4").asUrgent());
+    Message call = call(thread, Content.of("Bed 4").asUrgent());
 
     assertThat(paging.woken).as("woken at once").contains(nurse.user());
+    wake(nurse);
+    assertThat(from(call, nurse).owedBy(nurse.user())).hasSize(1);
   }
 
   @Test
-  @KnownIssue(failsAt = "woken after the patience")
   void aCallToARoleWithNoTimesGoesOnToTheRotaIfItsBackupHasNoDevice() {
     nurse.revoke();
     world.runFor(Duration.ofMinutes(1));
     suspend(doctor, locum);
 
-    call(thread, Content.of("Bed 4").asUrgent());
+    Message call = call(thread, Content.of("Bed 4").asUrgent());
+    assertThat(paging.woken).containsOnly(doctor.user());
     world.runFor(PATIENCE.multipliedBy(2));
 
     assertThat(paging.woken).as("woken after the patience").contains(locum.user());
+    wake(locum);
+    assertThat(from(call, locum).owedBy(locum.user())).hasSize(1);
+  }
+
+  @Test
+  void anOpenCallGoesOnAtOnceWhenTheHolderOfARoleWithNoTimesLosesHisLastDevice() {
+    Message call = callAndLeave(thread, Content.of("Bed 4").asUrgent());
+
+    doctor.revoke();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(paging.woken).contains(nurse.user(), locum.user());
+    assertThat(from(call, nurse).owedBy(nurse.user())).hasSize(1);
   }
 
   private void standInForTheNurse(SimulatedDevice holder, SimulatedDevice backup) {

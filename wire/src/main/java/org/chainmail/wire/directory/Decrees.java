@@ -93,6 +93,10 @@ public final class Decrees {
     return rota(role).map(rota -> new Duty(rota, newestHandover(role)));
   }
 
+  public synchronized List<Duty> duties() {
+    return rotas.values().stream().map(it -> new Duty(it, newestHandover(it.role()))).toList();
+  }
+
   /** Another object after each change, which can be told without taking the lock. */
   public Object edition() {
     return edition;

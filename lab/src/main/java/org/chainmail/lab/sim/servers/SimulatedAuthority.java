@@ -281,9 +281,19 @@ public final class SimulatedAuthority {
   }
 
   public void listRole(UserId role, List<UserId> people, int patienceSeconds) {
+    listRole(role, people, patienceSeconds, Optional.empty());
+  }
+
+  private void lapse(UserId role, Rota.Lapse lapse) {
+    Rota old = directory.decrees().rota(role).orElseThrow();
+    listRole(role, old.people(), old.patienceSeconds(), Optional.of(lapse));
+  }
+
+  private void listRole(
+      UserId role, List<UserId> people, int patienceSeconds, Optional<Rota.Lapse> lapse) {
     Optional<Rota> old = directory.decrees().rota(role);
     long serial = old.map(Rota::serial).orElse(0L) + 1;
-    Rota next = Rota.issue(role, role.name(), people, patienceSeconds, serial, key);
+    Rota next = Rota.issue(role, role.name(), people, patienceSeconds, serial, lapse, key);
     decree(Decreed.newBuilder().addRotas(Protos.bytes(next.encode())), old.map(Rota::id), role);
   }
 
@@ -355,6 +365,7 @@ public final class SimulatedAuthority {
       retireSpareKeys(device.subject(), change);
     }
     publish(change.addRevocations(revocationOf(device)));
+    paging.lapsesDue().forEach(this::lapse);
   }
 
   /** Revoking a retired spare key again has its wraps deleted. */

@@ -29,6 +29,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityReply;
@@ -151,6 +152,10 @@ public final class SimulatedPaging implements Summoner.Means {
         .changedBy(role, order, machine.wallMillis())
         .ifPresent(it -> Timekeeper.keep(it, timetables));
     startTicking();
+  }
+
+  Map<UserId, Rota.Lapse> lapsesDue() {
+    return timekeeper.lapsesDue(machine.wallMillis());
   }
 
   AuthorityReply.Builder answer(AuthorityRequest request, UserId asker) {

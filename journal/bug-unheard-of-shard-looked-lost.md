@@ -10,4 +10,4 @@
 
 **Left to try.** The gateway could ask the map's leader before it says that a shard does not exist.
 
-**Test.** `UnheardOfShardTest`, in the simulation, which is expected to fail.
+**Test.** `UnheardOfShardTest`, in the simulation, which is expected to fail. `MistypedShardTest` guards against the worse bug: all six of its cases fail with that fix put back.

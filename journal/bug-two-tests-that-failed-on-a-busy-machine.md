@@ -14,4 +14,4 @@
 
 **How it showed.** After the backup had been moved to another bucket, node by node, the status said for 90 s that it held two histories. It held one, so that errs on the side of caution.
 
-**Not traced.** The bucket was not kept, and 24 repeats of those steps passed. One guess is that a survey listed a piece of an old term without the piece that follows it. A survey rests 500 times as long as it took, so a slow one leaves such a verdict standing for minutes.
+**Traced later.** The bucket was not kept, and 24 repeats of those steps passed. Slow writes brought it back: [the shard's own past was called a second history](bug-a-shards-own-past-was-called-a-second-history.md).

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.consensus.TestCluster.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,7 +23,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
@@ -56,6 +59,7 @@ class ContinuousBackupTest {
   private Bucket bucket;
   private Path directory;
   private Choice choice = Choice.NONE;
+  private volatile Consumer<String> beforePut = _ -> {};
 
   @AfterEach
   void close() throws IOException {
@@ -112,6 +116,80 @@ class ContinuousBackupTest {
     loseEveryDisk();
     restore(Choice.NONE);
     cluster.awaitAgreement(0, cluster.nodes, saved);
+  }
+
+  @Test
+  void theShardsOwnPastIsNoSecondHistoryThoughItIsSentAfterASnapshot() throws IOException {
+    start(WEEK);
+    commit(2);
+    awaitBackup();
+    cluster.nodes.forEach(node -> cutOff.add(node.name()));
+    cluster.nodes.forEach(TestNode::crash);
+    List<Bucket.Item> past = bucket.list("shard-0/log/");
+    cluster.nodes.forEach(TestNode::start);
+    while (cluster.nodes.stream().anyMatch(ContinuousBackupTest::holdsTheStartOfItsLog)) {
+      commit(5);
+    }
+    cutOff.clear();
+    awaitBackup();
+    cluster.nodes.forEach(TestNode::crash);
+
+    // As from a replica that still had these entries, and got no further.
+    long moment = System.currentTimeMillis() + 1;
+    await().until(() -> System.currentTimeMillis() > moment);
+    for (Bucket.Item piece : past) {
+      bucket.put(
+          piece.key().replaceFirst("\\d+$", Long.toString(moment)),
+          bucket.get(piece.key()).orElseThrow());
+      bucket.delete(piece.key());
+    }
+    bucket.delete("shard-0/last");
+    assertThat(shard(Choice.NONE).others()).as("ends that names cannot place").isNotEmpty();
+    cluster.nodes.forEach(TestNode::start);
+    cluster.awaitSettled();
+
+    assertThat(awaitWholeOrBranched()).isEqualTo(BackupVerdict.WHOLE);
+    assertThat(shard(Choice.NONE).others()).isEmpty();
+    loseEveryDisk();
+    restore(Choice.NONE);
+    cluster.awaitAgreement(0, cluster.nodes, saved);
+  }
+
+  @Test
+  void norIsWhatAReplicaHasSentSoFarOnItsWayToASnapshot() throws IOException {
+    start(WEEK);
+    commit(2);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(TestNode::start);
+    commit(20);
+    await().until(() -> !bucket.list("shard-0/snapshots/").isEmpty());
+    cluster.nodes.forEach(TestNode::crash);
+    assertThat(cluster.nodes).allMatch(ContinuousBackupTest::holdsTheStartOfItsLog);
+    for (Bucket.Item piece : bucket.list("shard-0/log/")) {
+      bucket.delete(piece.key());
+    }
+    bucket.delete("shard-0/last");
+
+    // Only the log's first piece gets through, until a search has ended in a new snapshot.
+    CountDownLatch searched = new CountDownLatch(1);
+    beforePut =
+        key -> {
+          if (key.startsWith("shard-0/snapshots/")) {
+            searched.countDown();
+          } else if (key.startsWith("shard-0/log/") && !key.contains("-0-0-")) {
+            var _ = Uninterruptibles.awaitUninterruptibly(searched, TestCluster.DEADLINE);
+          }
+        };
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(awaitWholeOrBranched()).isEqualTo(BackupVerdict.WHOLE);
+  }
+
+  private BackupVerdict awaitWholeOrBranched() {
+    return await()
+        .until(
+            () -> Verdicts.of(cluster.anyUp().status()),
+            Set.of(BackupVerdict.WHOLE, BackupVerdict.BRANCHED)::contains);
   }
 
   @Test
@@ -372,7 +450,8 @@ class ContinuousBackupTest {
   }
 
   private void useBucket(TestNode node, Duration keep) {
-    Bucket own = new FailingBucket(bucket, () -> cutOff.contains(node.name()));
+    Bucket own =
+        new FailingBucket(bucket, () -> cutOff.contains(node.name()), key -> beforePut.accept(key));
     node.backup =
         Optional.of(new BackupPlan(own, "Larkspur", directory, keep, Duration.ofMillis(200)));
   }
@@ -429,7 +508,8 @@ class ContinuousBackupTest {
     }
   }
 
-  private record FailingBucket(Bucket bucket, BooleanSupplier isDown) implements Bucket {
+  private record FailingBucket(Bucket bucket, BooleanSupplier isDown, Consumer<String> beforePut)
+      implements Bucket {
     @Override
     public String toString() {
       return bucket.toString();
@@ -444,6 +524,7 @@ class ContinuousBackupTest {
 
     @Override
     public void put(String key, byte[] content) throws IOException {
+      beforePut.accept(key);
       ifUp().put(key, content);
     }
 

@@ -107,13 +107,22 @@ final class BaseKeeper {
     long nextNanos = BackupPlan.nextSurvey(startNanos, plan.survey());
     Optional<History> history = survey.usable().endingAt(end);
     incomplete = history.isEmpty();
+    if (history.isPresent() && redate(survey, history.get())) {
+      verdict = BackupVerdict.UNCHECKED;
+      dueNanos = System.nanoTime();
+      return;
+    }
     BackupVerdict found = survey.verdict(StoredBackup.Take.ONLY);
     // A rehearsal's history looks like this one's own, until this one sends more.
     boolean endsInALaterTerm =
         found == BackupVerdict.WHOLE
             && survey.taken(StoredBackup.Take.ONLY).end().getTerm() > end.getTerm();
     // A gap may lie past what this replica has yet seen to be sent.
-    boolean isSettled = !incomplete && end.getIndex() >= doubtedThrough && !endsInALaterTerm;
+    boolean isSettled =
+        !incomplete
+            && end.getIndex() >= doubtedThrough
+            && !endsInALaterTerm
+            && !(found == BackupVerdict.BRANCHED && hasYetToReachBase(end, survey));
     verdict = incomplete ? BackupVerdict.GAP : isSettled ? found : BackupVerdict.UNCHECKED;
     surveyed = spells;
     dueNanos = System.nanoTime();
@@ -125,6 +134,28 @@ final class BaseKeeper {
     }
 
     dueNanos = isSettled ? nextNanos : System.nanoTime();
+  }
+
+  /**
+   * A replica with a longer log may send the shard's past after another has sent a snapshot, and
+   * never reach that. Only a snapshot that is dated later says that the shard went on from there.
+   */
+  private boolean redate(Survey survey, History own) throws IOException {
+    Optional<Base> later = survey.redated(own, System.currentTimeMillis());
+    if (later.isPresent()) {
+      archive.put(later.get(), archive.get(own.base().orElseThrow()));
+    }
+    return later.isPresent();
+  }
+
+  /** Until then, what this replica has sent looks like a history of its own. */
+  private boolean hasYetToReachBase(Position end, Survey survey) {
+    return survey
+        .taken(StoredBackup.Take.ONLY)
+        .base()
+        .map(base -> base.position().getIndex())
+        .filter(index -> end.getIndex() < index && index <= colleagues.appliedIndex())
+        .isPresent();
   }
 
   private boolean needsNewBase(History history, Manifest own) throws IOException {

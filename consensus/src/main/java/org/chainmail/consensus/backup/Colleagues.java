@@ -28,6 +28,14 @@ record Colleagues(NodeServices services, OwnedBucket bucket, int shard) {
     return names().map(this::reportOf).toList();
   }
 
+  /** How far the furthest replica has got, whatever it has sent. */
+  long appliedIndex() {
+    return Groups.hosts(Groups.placement(services.map().get(), shard)).stream()
+        .mapToLong(node -> services.reports().of(node, shard).getStatus().getAppliedPosition())
+        .max()
+        .orElse(0);
+  }
+
   /** Never blocks. */
   List<Spell> spells() {
     return Groups.hosts(Groups.placement(services.map().get(), shard)).stream()

@@ -1,6 +1,7 @@
 package org.chainmail.consensus.backup;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.StoredBackup.Take;
@@ -50,19 +51,25 @@ record Survey(Catalogue all, Catalogue usable) {
   /** The ends that a history leaves out. */
   List<Position> endsBeside(History history) {
     return all.tips().stream()
-        .filter(end -> !history.holds(end) && !isBridged(end, history))
+        .filter(end -> !history.holds(end))
+        .filter(end -> history.base().filter(base -> isBridged(end, base)).isEmpty())
         .toList();
   }
 
-  /** After an outage that outlasts the log, only a later snapshot follows what was sent. */
-  private boolean isBridged(Position end, History history) {
+  /** A history's snapshot under a later date, if only its own date leaves some end out. */
+  Optional<Base> redated(History history, long millis) {
     return history
         .base()
-        .filter(base -> base.position().getIndex() > end.getIndex())
-        .filter(base -> base.atMillis() >= all.sentAtMillis(end))
-        .filter(base -> Lineage.mayFollow(end, base.position()))
-        .filter(_ -> all.pieces().stream().noneMatch(piece -> piece.contradicts(end)))
-        .isPresent();
+        .map(base -> new Base(base.position(), millis))
+        .filter(base -> endsBeside(history).stream().anyMatch(end -> isBridged(end, base)));
+  }
+
+  /** After an outage that outlasts the log, only a later snapshot follows what was sent. */
+  private boolean isBridged(Position end, Base base) {
+    return base.position().getIndex() > end.getIndex()
+        && base.atMillis() >= all.sentAtMillis(end)
+        && Lineage.mayFollow(end, base.position())
+        && all.pieces().stream().noneMatch(piece -> piece.contradicts(end));
   }
 
   /**

@@ -83,6 +83,19 @@ class SurveyTest {
   }
 
   @Test
+  void aLaterDateIsGivenOnlyToASnapshotThatCouldFollowTheEnd() throws IOException {
+    base(TERM + 2, 50, 10);
+    piece(0, 0, TERM, 5, 20);
+    History longest = survey().taken(Take.ONLY);
+    assertThat(survey().verdict(Take.ONLY)).isEqualTo(BackupVerdict.BRANCHED);
+    assertThat(survey().redated(longest, 19)).as("by a clock that is behind").isEmpty();
+    assertThat(survey().redated(longest, 30)).contains(new Base(Positions.of(TERM + 2, 50), 30));
+
+    piece(TERM, 5, RESTORED_TERM, 7, 25);
+    assertThat(survey().redated(longest, 30)).as("beside a rehearsal's").isEmpty();
+  }
+
+  @Test
   void anAbandonedHistoryIsKeptWholeUntilItsEndHasExpired() throws IOException {
     base(TERM, 50, 10);
     piece(TERM, 50, TERM, 55, 20);

@@ -58,6 +58,7 @@ class MistypedShardTest {
             outcomes.add(outcome);
           }
         };
-    it.nurse.run(core -> core.conversation(mistyped).send(Payload.ofText("5 mg"), patient, watcher));
+    it.nurse.run(
+        core -> core.conversation(mistyped).send(Payload.ofText("5 mg"), patient, watcher));
   }
 }

@@ -17,7 +17,9 @@ if not CONTROL:
     backup(*NODES)
     lose_and_resume()
 dev("ada", "send", ward, "pulse", "--feed")
-dev("bot", "status", must=False)
+# An order that is written before the bot's device has the successor is saved.
+assert until(lambda: any(row["index"] > 0 and (CONTROL or row["conversation"] != ward)
+                         for row in dev("bot", "status", "--json", "--wait", 90, must=False).rows), 180)
 sent = Pipe("bot").send(ward, "give 10 units", wait=90)
 assert sent["outcome"] == "saved" or sent.get("reason") == "patient_changed", sent
 verdict(sent["outcome"] == "saved", "the order to be saved, as the patient is the same", sent)

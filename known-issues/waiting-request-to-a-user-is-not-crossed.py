@@ -12,7 +12,7 @@ pipe.ask(op="send", conversation=chat, text="chart", file=str(chart))
 pipe.ask(op="send", ref="order", text="give penicillin", **{"conversation": chat} if CONTROL else {"user": "ben"})
 assert not pipe.outcome("order", 3)
 dev("ben", "send", chat, "allergic")
-assert "allergic" in bodies("ada", chat)
+assert "allergic" in bodies("ada", chat, "--wait", 90)
 chart.write_text("a chart")
 assert pipe.outcome("order", 90)["outcome"] == "saved"
 order = next(row for row in dev("ben", "read", chat, "--json", "--from", 0).rows if row.get("body") == "give penicillin")

@@ -32,7 +32,7 @@ def cm(*args, must=True, stdin="", prefix=(), env={}, timeout=240):
 
 def dev(home, *args, **options):
     """A command on a device. One that must succeed gets time for a busy machine."""
-    if options.get("must", True) and "--wait" not in args and args[0] in ("new", "send", "read", "add", "remove"):
+    if options.get("must", True) and "--wait" not in args and args[0] in ("new", "send", "read", "add", "remove", "tag", "status", "records"):
         args += ("--wait", 90)
     return cm(*args, "--home", W / home, **options)
 

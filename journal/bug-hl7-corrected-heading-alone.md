@@ -6,6 +6,6 @@
 
 **Fix.** A correction whose heading no earlier report has puts the others of its number in doubt.
 
-**Cost.** A test that is first reported as a correction puts the rest of its number in doubt. One case stays open: a new test name with only some old lines reads just like a correction that names its analyte, which must leave the rest of its panel alone (`corrected-test-leaves-a-line.py`).
+**Cost.** A test that is first reported as a correction puts the rest of its number in doubt. A new test name with only some old lines was [fixed later](bug-hl7-corrected-test-leaves-a-line.md).
 
 **Test.** `DoubtByDefaultTest.aCorrectedHeadingPutsAllUnderTheOldOneInDoubt`, which failed first.

@@ -10,6 +10,8 @@
 
 By reading, all came with 061bbc36.
 
-**Not fixed.** It was found after the code was frozen for the release. That commit stays, since what it fixed was worse: results were struck out or cancelled wrongly. These are false doubts only.
+**Fix.** The end of a name is found by the digest that is kept of it. One leading space is ignored when texts are compared. More still count, since they can move a mark to another column.
 
-**Test.** `known-issues/series-with-a-colon-is-doubted.py` shows the first kind.
+**Left.** The third kind. Asking of the whole report would leave "Culture: See note" unmarked beside a cell count, under the notes "No growth" and "MRSA". That is worse than the doubt, and `DoubtByDefaultTest.aNumberOnAnotherLineDoesNotShowThatTheOrdersNoteIsNoFinding` now forbids it.
+
+**Test.** `DoubtByDefaultTest.whatOnlyAddsToAnOrderOrRepeatsItRaisesNoDoubt` now has names with colons. It still passed without the fix, since its small seeds never chose a series, so it has 1,000 more that take each shape in turn. `oneLeadingSpaceChangesNothingButAnIndentMayBeAnotherColumn` is new. `known-issues/words-under-a-new-note-are-doubted.py` shows the third kind.

@@ -6,6 +6,6 @@
 
 **Fix.** The time of its message is known. A report of the same status that is dated before it puts both in doubt.
 
-**Cost.** A laboratory whose clock is behind gets a doubt for that long. One whose clock is ahead can still strike out the newer.
+**Cost.** A laboratory whose clock is behind gets a doubt for that long. One whose clock is ahead [could still](bug-hl7-clock-ahead-strikes-a-newer.md) strike out the newer.
 
-**Test.** `OldPostingsTest.anOldCorrectionGivesWayOnlyToOneThatIsDatedAfterItWasPosted`, which failed first.
+**Test.** `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted`, which failed first.

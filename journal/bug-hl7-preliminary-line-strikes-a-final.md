@@ -6,6 +6,6 @@
 
 **Fix.** A preliminary line only puts a final value in doubt. So do preliminary words after a number.
 
-**Left.** "Pending" with status F or C still replaces a value (`pending-replaces-a-value.py`).
+**Left.** "Pending" with status F or C was [fixed later](bug-hl7-final-pending-strikes-a-value.md).
 
 **Test.** `DoubtByDefaultTest.aPreliminaryLineStrikesOutNoFinalValueAndItsWordsNoNumber`, which failed first.

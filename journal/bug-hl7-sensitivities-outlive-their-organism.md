@@ -1,9 +1,13 @@
-# Sensitivities outlive their corrected organism
+# Sensitivities outlived their corrected organism
 
-**Found by** an independent check by a model. The organism was corrected from E. coli to Klebsiella, and "Sensitivities of E. coli" stood unmarked. It is open.
+**Found by** an independent check by a model. The organism was corrected from E. coli to Klebsiella, and "Sensitivities of E. coli" stood unmarked.
 
-**Cause.** They are another order, which the correction does not name.
+**Cause.** They are another order, which the correction does not name. Their link to it was one digest, and they were not filed under their parent's number.
 
-**Why it is open.** This is from reading, and no fix was built. An order's link to its parent is one digest of code and group, which no stored result can be matched with. A child with a number of its own is not filed under its parent's, so the correction does not find it. Both need a change in what is stored.
+**Fix.** The parts of the link join an order's list of traits, which has no fixed length, and the order is filed under its parent's numbers too. It is put in doubt while a later line of its parent stands that is neither what it was reported under nor the name in its heading. A withdrawal, a cancellation, and a later report of its own under another name count too.
 
-**Test.** `known-issues/sensitivities-outlive-their-organism.py`.
+**Cost.** A culture and its sensitivities are read together whenever either comes. Sensitivities that are sent again with the correction are in doubt for a moment before they are replaced. A name that is only made more exact raises the doubt too.
+
+**Left.** Sensitivities that share no number with their culture and have no OBR-29, since nothing says which culture is theirs (`sensitivities-outlive-their-organism.py`).
+
+**Test.** `SensitivitiesTest`, which failed first.

@@ -6,6 +6,6 @@
 
 **Fix.** A later result that names a sample puts the old one in doubt, unless it is a corrected line (or ends a preliminary one) with no time or site but its order's. Times are compared whatever the status. `Hl7UpgradeIT` now dates its correction after the old posts, and asserts the same.
 
-**Cost.** A laboratory that dates every line gets doubts, and no strikes, on what 0.5.0 posted. A corrected line that arrives before its own first report can still strike out a lone old result of another specimen (`correction-strikes-another-specimen.py`). An older correction can still strike out a newer if the laboratory's clock is ahead (`older-correction-strikes-a-newer.py`).
+**Cost.** A laboratory that dates every line gets doubts, and no strikes, on what 0.5.0 posted. It left a correction that [comes before its own first report](bug-hl7-correction-before-its-report.md), and one from [a clock that is ahead](bug-hl7-clock-ahead-strikes-a-newer.md).
 
 **Test.** `OldPostingsTest`, which failed first.

@@ -6,6 +6,6 @@
 
 **Fix.** Prose and notes keep leading spaces, and a value that may be a table begins on its own line.
 
-**Left.** A first row that follows a leading `\.br\` still loses them (`first-row-loses-its-indent.py`).
+**Left.** A first row that follows a leading `\.br\` was [fixed later](bug-hl7-first-row-loses-its-indent.md).
 
 **Test.** `OddReportsTest.aTableKeepsItsColumns`, which failed first.

@@ -86,5 +86,5 @@ The README's ward that splits after a restore had only tests that ask for the wa
 **Checked by** a model that had not made [the change](bug-hl7-strikes-a-lone-old-result.md), by reading.
 
 `Hl7UpgradeIT` now dates its correction in 2999, and asserts the same. It asks less, and the old test was wrong. Its correction was dated before 0.5.0 posted the results, and 0.5.0 kept no report's time, so nothing showed which was the newer.
-It asked for a strike-out that could as well have removed the newer value. The old case is not lost: `OldPostingsTest.anOldCorrectionGivesWayOnlyToOneThatIsDatedAfterItWasPosted` asks that both values stand in doubt, though only on a note that imitates 0.5.0's.
+It asked for a strike-out that could as well have removed the newer value. The old case is not lost: `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` asks that both values stand in doubt, though only on a note that imitates 0.5.0's.
 The new date passes because a laboratory's clock is believed however far ahead it is, which is a known issue (`older-correction-strikes-a-newer.py`). Whoever fixes that must date this correction by the real clock, once the old listener has stopped.

@@ -1,12 +1,11 @@
-"""A corrected report lists as "Pending", with status F or C, what it does not correct. CONTROL=1 gives that status P."""
+"""A corrected report lists as pending, in German and with status F, a finding that is no number. CONTROL=1 says it in English."""
 from harness.laboratory import *
 
 up("--nodes", 1, users=("ada", "lab"))
 ward = new_ward("ada", "lab")
 listen(ward)
-report("202701080910", "F", "NM|K||6.9||||||F", "NM|CA||3.4||||||F", "NM|NA||131||||||F")
-final, corrected = "PP" if CONTROL else "FC"
-report("202701080920", "C", f"ST|K||Pending||||||{final}", f"ST|CA||Pending||||||{corrected}", "NM|NA||137||||||C")
+report("202701080910", "F", "ST|MRSA||Nachgewiesen||||||F", "NM|NA||131||||||F")
+report("202701080920", "C", f"ST|MRSA||{'Pending' if CONTROL else 'Folgt'}||||||F", "NM|NA||137||||||C")
 shown = standing(ward)
 assert "NA: 137" in shown, shown
-verdict("K: 6.9" in shown and "CA: 3.4" in shown, "the potassium and the calcium to stand, if only in doubt", repr(shown))
+verdict("MRSA: Nachgewiesen" in shown, "the finding to stand, if only in doubt", repr(shown))

@@ -118,6 +118,9 @@ final class Delivery {
     } catch (Rejection _) {
       knowsEveryWard = false;
     }
+    if (unknown.isEmpty() && boards.values().stream().allMatch(it -> it.obstacle.isEmpty())) {
+      takeBackWhatWasNotMeant(reports);
+    }
     Standing standing = new Standing(reports, words, struck);
     if (unknown.isEmpty() || wasPostedBefore(standing)) {
       return standing;
@@ -139,6 +142,32 @@ final class Delivery {
       }
     }
     return standing;
+  }
+
+  /** A late report can show that a correction need not have meant what it has struck out. */
+  private void takeBackWhatWasNotMeant(List<Report> reports) {
+    if (struck.isEmpty()
+        || reports.stream().allMatch(it -> Report.OLDEST_FIRST.compare(it, arriving) <= 0)) {
+      return;
+    }
+    Map<Piece, String> all = new HashMap<>(struck);
+    all.putAll(words);
+    List<Report> others = reports.stream().filter(it -> !it.id().equals(arriving.id())).toList();
+    Standing before = new Standing(others, all, struck);
+    Standing now = new Standing(reports, all, struck);
+    for (Report report : others) {
+      List<Piece> back =
+          Standing.resultsOf(report).stream()
+              .filter(it -> !before.stands(it) && now.stands(it))
+              .toList();
+      struck.forEach(
+          (piece, text) -> {
+            boolean isHeading = !piece.isResult() && piece.report().equals(report.id());
+            if (back.contains(piece) || (isHeading && !back.isEmpty())) {
+              words.putIfAbsent(piece, text);
+            }
+          });
+    }
   }
 
   /** A report that is sent again leads to the same sends, and so the ledger learns them again. */

@@ -83,9 +83,7 @@ final class Fields {
 
   /** With the spaces that each begins with, which may line up a table. */
   List<String> indented(int field) {
-    return Lists.transform(
-        repeats(field),
-        it -> it.text().isEmpty() ? "" : it.raw.replaceFirst("(?s)[^ ].*", "") + it.text());
+    return Lists.transform(repeats(field), it -> marks.indented(it.raw));
   }
 
   /** That field and all after it, as one text. */

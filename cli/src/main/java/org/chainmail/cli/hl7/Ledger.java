@@ -41,17 +41,20 @@ record Ledger(Chat chat, String sender) {
             bytes(out -> out.hash(use.results).bool(use.accepted).bool(use.isOld))));
   }
 
-  /** A correction can bear on other tests under its number too. */
+  /** A correction can bear on other tests under its number too, and a parent on its children. */
   private record Reach(Order order, boolean corrected) {
     static Reach of(Report.Facts facts) {
       return new Reach(facts.order(), facts.corrected());
     }
 
     boolean meets(Reach other) {
-      return (corrected || other.corrected
+      Names.Agreement agreement =
+          corrected || other.corrected
               ? order.asCorrectionOf(other.order)
-              : order.with(other.order))
-          != Names.Agreement.DIFFERENT;
+              : order.with(other.order);
+      return agreement != Names.Agreement.DIFFERENT
+          || order.mayFollowUp(other.order)
+          || other.order.mayFollowUp(order);
     }
   }
 

@@ -25,16 +25,27 @@ record Marks(
         charset);
   }
 
-  /** An escape character that begins no sequence stays, or "120\80" would read "12080". */
   String plain(String raw) {
+    return unescaped(raw).strip();
+  }
+
+  /** With the indent of its first line that is not blank, to which no command adds a space. */
+  String indented(String raw) {
+    String mark = Pattern.quote(String.valueOf(escape));
+    String text =
+        raw.replaceFirst("^(?:" + mark + "\\.(?:fi|nf|in|ti)[ +\\d-]*" + mark + ")++", "");
+    return unescaped(text).stripTrailing().replaceFirst("^\\s*[\r\n]", "");
+  }
+
+  /** An escape character that begins no sequence stays, or "120\80" would read "12080". */
+  private String unescaped(String raw) {
     if (raw.indexOf(escape) < 0) {
-      return raw.equals("\"\"") ? "" : raw.strip();
+      return raw.equals("\"\"") ? "" : raw;
     }
     String mark = Pattern.quote(String.valueOf(escape));
     return Pattern.compile(mark + SEQUENCE + mark)
         .matcher(raw)
-        .replaceAll(it -> Matcher.quoteReplacement(meaningOf(it)))
-        .strip();
+        .replaceAll(it -> Matcher.quoteReplacement(meaningOf(it)));
   }
 
   private String meaningOf(MatchResult sequence) {

@@ -16,7 +16,8 @@ import org.chainmail.protocol.Encoder;
  *
  * @param person the patient's name and birth, which may outlast their number
  * @param parent the result that it follows up, such as an organism
- * @param sample its numbers, type, site and so on, of which any may be left out
+ * @param sample its numbers, type, site and so on, and then the parts of its link to a parent, of
+ *     which any may be left out
  */
 record Order(
     boolean isTest,
@@ -28,6 +29,10 @@ record Order(
     Names parent,
     Names taken,
     List<Names> sample) {
+  static final String PARENTS_CODE = "parent's code";
+  static final String PARENTS_GROUP = "parent's group";
+  static final String PARENTS_FILLER = "parent's filler";
+  static final String PARENTS_PLACER = "parent's placer";
 
   Agreement with(Order other) {
     return with(other, test.withOptional(other.test));
@@ -38,6 +43,44 @@ record Order(
     return test.with(other.test) == DIFFERENT && numbersWith(other) == SAME
         ? with(other, UNKNOWN)
         : with(other);
+  }
+
+  /** As sensitivities do a culture. */
+  boolean mayFollowUp(Order other) {
+    if (parent.isEmpty()
+        || !other.parent.isEmpty()
+        || isTest != other.isTest
+        || patientWith(other) == DIFFERENT) {
+      return false;
+    }
+    Agreement named = link(PARENTS_FILLER).with(other.filler);
+    if (named != UNKNOWN) {
+      return named == SAME;
+    }
+    return parentsNumbers().isEmpty()
+        ? filler.with(other.filler) == SAME
+            || (placer.with(other.placer) == SAME && !Times.differ(taken, other.taken))
+        : parentsNumbers().sharesAnyWith(other.filler.and(other.placer));
+  }
+
+  /** Whether nothing shows that its parent is another result. */
+  boolean mayHaveAsParent(Result.Subject result) {
+    Names code = link(PARENTS_CODE);
+    return (code.isEmpty()
+            || result.code().isEmpty()
+            || code.sharesAnyWith(result.code().and(result.name())))
+        && link(PARENTS_GROUP).with(result.group()) != DIFFERENT;
+  }
+
+  private Names parentsNumbers() {
+    return link(PARENTS_FILLER).and(link(PARENTS_PLACER));
+  }
+
+  private Names link(String part) {
+    return new Names(
+        valuesOf(sample.stream().map(it -> it.from(part)).toArray(Names[]::new))
+            .map(it -> new Names.Name(it, 0))
+            .toList());
   }
 
   private Agreement with(Order other, Agreement what) {
@@ -88,7 +131,7 @@ record Order(
   List<String> keys() {
     List<Object> numbers =
         Stream.<Object>concat(
-                valuesOf(filler, placer),
+                valuesOf(filler, placer, parentsNumbers()),
                 valuesOf(taken).flatMap(at -> valuesOf(test).map(it -> it + "@" + at)))
             .toList();
     return patientKeys().stream().flatMap(who -> numbers.stream().map(it -> key(who, it))).toList();

@@ -152,6 +152,14 @@ final class ReportReader {
                 joined(", ", after("group ", link.get(2)), after("of order ", parentsNumber()))));
   }
 
+  /** Reads that back from a title's test. Empty if it gave only where to find it. */
+  static String parentIn(String test) {
+    int of = test.lastIndexOf(" of ");
+    return of < 0 || test.contains("(group ") || test.contains("(of order ")
+        ? ""
+        : test.substring(of + " of ".length());
+  }
+
   /** OBR-29 names it. Without that, only a number in common shows that it is no other culture. */
   private boolean mayBeTheParent(OrderSegments other) {
     return Stream.of(3, 2)
@@ -266,7 +274,11 @@ final class ReportReader {
         ofSpecimens(
             it -> joined(" ", Coded.of(it.first(8)).label(), Coded.of(it.first(9)).label())),
         ofSpecimens(it -> Times.shown(it.get(17))),
-        Names.of(request.first(29).get(2)));
+        Names.of(request.first(29).get(2)),
+        Names.of(Coded.within(link.component(1)).code(), Order.PARENTS_CODE),
+        Names.of(link.get(2), Order.PARENTS_GROUP),
+        Names.of(link.text().isEmpty() ? "" : parentsNumber(3), Order.PARENTS_FILLER),
+        Names.of(link.text().isEmpty() ? "" : parentsNumber(2), Order.PARENTS_PLACER));
   }
 
   private Names ofSpecimens(Function<Fields, String> trait) {

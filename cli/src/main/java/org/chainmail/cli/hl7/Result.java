@@ -58,6 +58,11 @@ record Result(Subject subject, Stage stage, Effect effect, boolean critical) {
     static final String SPECIMEN = "specimen";
     static final String SITE = "site";
 
+    Subject without(Names time) {
+      Names rest = new Names(taken.all().stream().filter(it -> !time.all().contains(it)).toList());
+      return new Subject(code, name, group, rest, oldCode, hasSuffix, isProse);
+    }
+
     boolean isFromElsewhereThan(Subject other) {
       return Stream.of(SPECIMEN, SITE)
           .anyMatch(it -> taken.from(it).with(other.taken.from(it)) == Names.Agreement.DIFFERENT);

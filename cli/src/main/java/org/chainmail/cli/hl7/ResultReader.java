@@ -39,6 +39,12 @@ final class ResultReader {
   private static final Pattern A_NUMBER =
       Pattern.compile("(?>.*?: )([<>]?)=? ?([+-]?) ?(\\d*[.,]\\d+|\\d+)(.*)");
 
+  private static final Pattern AFTER_A_NAME = Pattern.compile(": | \\(");
+  private static final Pattern LONE_SPACE = Pattern.compile("(?<=: ) (?=\\S)");
+  private static final Pattern PENDING =
+      Pattern.compile(
+          "(?i)(?>.*?: )\\W*+(results? )?(pend(ing)?|to follow|await(ed|ing)|in pro(gr|c)ess)\\b\\W*+");
+
   /** The rest of a ratio, and the range, time and flags that follow a unit. */
   private static final Pattern NOT_THE_UNIT =
       Pattern.compile(
@@ -67,7 +73,40 @@ final class ResultReader {
 
   /** A result's words without its time, status and notes. */
   static String readingIn(String words) {
-    return AFTER_THE_READING.matcher(words).replaceFirst("");
+    return AFTER_THE_READING.matcher(unpadded(words)).replaceFirst("");
+  }
+
+  /** One space before a value or a note is only padding. More may put it in another column. */
+  static String unpadded(String words) {
+    return LONE_SPACE.matcher(words).replaceAll("");
+  }
+
+  /** So that a colon in the name is not taken for its end. */
+  static String withoutName(String reading, Result.Subject subject) {
+    Names names = subject.name().isEmpty() ? subject.code() : subject.name();
+    return AFTER_A_NAME
+        .matcher(reading)
+        .results()
+        .limit(Names.MOST)
+        .filter(it -> names.has(reading.substring(0, it.start())))
+        .findFirst()
+        .map(it -> reading.substring(it.start()))
+        .orElse(reading);
+  }
+
+  /** Prose can begin with such a word and go on to a finding. */
+  static boolean saysPending(String reading, Result.Subject subject) {
+    Matcher pending = PENDING.matcher(reading);
+    return subject.isProse() ? pending.matches() : pending.lookingAt();
+  }
+
+  static boolean isEmpty(String reading) {
+    return reading.contains(": " + NO_VALUE);
+  }
+
+  /** Whether that is its value, with nothing after it but flags. */
+  static boolean gives(String reading, String value) {
+    return reading.matches(".*?: (?i:" + Pattern.quote(value) + ")( A| AA CRITICAL| N)?");
   }
 
   /** Also without its site, specimen and group, which a value's own brackets may look like. */
@@ -128,9 +167,11 @@ final class ResultReader {
   }
 
   /** Its notes, if its value is no number, and so may only point to them. */
-  static String notesInPlaceOfANumber(String words) {
+  static String notesInPlaceOfANumber(String words, Result.Subject subject) {
     int notes = words.indexOf(NOTE);
-    return notes < 0 || isANumber(words.substring(0, notes)) ? "" : words.substring(notes);
+    return notes < 0 || isANumber(withoutName(words.substring(0, notes), subject))
+        ? ""
+        : unpadded(words.substring(notes));
   }
 
   /** Groups tie sensitivities to organisms. In prose under one code they only number the lines. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.cli.hl7.Names.Agreement;
@@ -47,6 +48,8 @@ final class Standing {
     REPLACES,
     /** It would replace it, if it is of the same thing. */
     MAY_BE_MEANT,
+    /** It names it, but need not be a newer value. */
+    MAY_REPLACE,
     /** It replaces some of several, and does not say which. */
     IS_ONE_OF_SEVERAL,
     /** Its status gives it no right to replace it, and yet it differs. */
@@ -88,6 +91,8 @@ final class Standing {
       Report report, Result result, Piece piece, int twins, int allies, int place) {}
 
   private final Map<Piece, String> values = new HashMap<>();
+  private final Map<Piece, String> unnamed = new HashMap<>();
+  private final Map<Hash, String> tests = new HashMap<>();
   private final SetMultimap<Hash, String> valuesIn = HashMultimap.create();
   private final Map<Piece, String> notes = new HashMap<>();
   private final Map<Hash, String> orderNotes = new HashMap<>();
@@ -123,8 +128,11 @@ final class Standing {
     for (Report report : reports) {
       String said = "\n" + words.getOrDefault(new Piece(report.id(), Piece.NOTES), "");
       if (said.contains(ResultReader.NOTE)) {
-        orderNotes.put(report.id(), said.substring(said.indexOf(ResultReader.NOTE)));
+        orderNotes.put(
+            report.id(), ResultReader.unpadded(said.substring(said.indexOf(ResultReader.NOTE))));
       }
+      String title = words.getOrDefault(new Piece(report.id(), Piece.TITLE), "");
+      tests.put(report.id(), Heading.of("\n" + title).test());
     }
     List<Entry> entries = entries();
     entries.stream()
@@ -146,6 +154,12 @@ final class Standing {
     reports.stream()
         .filter(it -> it.facts().corrected() && !it.facts().cancels() && !it.isImported())
         .forEach(this::doubtOtherHeadings);
+    for (Report report : reports) {
+      if (!report.facts().order().parent().isEmpty()) {
+        doubtIfItsParentChanged(report, entries);
+        doubtIfItsParentIsRenamed(report);
+      }
+    }
   }
 
   /** Oldest first. */
@@ -208,12 +222,27 @@ final class Standing {
   private void read(Entry entry, String words) {
     String value = ResultReader.readingIn(words, entry.result.subject());
     values.put(entry.piece, value);
+    unnamed.put(entry.piece, ResultReader.withoutName(value, entry.result.subject()));
     valuesIn.put(entry.report.id(), value);
     byReading.put(new Reading(entry.report.message(), value), entry);
-    notes.put(entry.piece, ResultReader.notesInPlaceOfANumber(words));
+    notes.put(entry.piece, ResultReader.notesInPlaceOfANumber(words, entry.result.subject()));
     if (ResultReader.saysCorrected(words) || entry.result.effect() == Effect.VOIDS) {
       corrections.put(entry.report.id(), entry.piece);
     }
+  }
+
+  /** Its reading after its name. Empty if it is not shown. */
+  private String valueOf(Entry entry) {
+    return unnamed.getOrDefault(entry.piece, "");
+  }
+
+  /** The same, or what it was before it was struck out. */
+  private String lastValueOf(Entry entry) {
+    Subject subject = entry.result.subject();
+    return unnamed.containsKey(entry.piece)
+        ? valueOf(entry)
+        : ResultReader.withoutName(
+            ResultReader.readingIn(struck.getOrDefault(entry.piece, ""), subject), subject);
   }
 
   /** Gives each result that can replace another, with what it does to those before it. */
@@ -260,7 +289,13 @@ final class Standing {
   private void replace(Entry later, ListMultimap<Bearing, Entry> found) {
     List<Entry> fitting = found.get(Bearing.REPLACES);
     List<Kind> kinds =
-        fitting.stream().filter(it -> stands(it.piece)).map(Kind::of).distinct().toList();
+        Stream.of(Bearing.REPLACES, Bearing.MAY_REPLACE, Bearing.IS_ONE_OF_SEVERAL)
+            .flatMap(it -> found.get(it).stream())
+            .filter(it -> stands(it.piece))
+            .filter(it -> agreement(later.result.subject(), it.result.subject()) == SAME)
+            .map(Kind::of)
+            .distinct()
+            .toList();
     boolean areOneThing =
         kinds.stream().allMatch(one -> kinds.stream().allMatch(one::isOneWith))
             && fitting.stream().noneMatch(it -> mayBeAnotherSample(it, later, fitting));
@@ -343,8 +378,8 @@ final class Standing {
 
   /** A correction that found nothing to replace may have moved the time of any sample. */
   private boolean continuesASeries(Entry later, Entry earlier) {
-    String value = values.getOrDefault(later.piece, "");
-    String before = values.getOrDefault(earlier.piece, "");
+    String value = valueOf(later);
+    String before = valueOf(earlier);
     return (earlier.result.stage() != Stage.CORRECTED || hasReplaced.contains(earlier.piece))
         && !earlier.result.subject().isProse()
         && (Times.differ(orderOf(later).taken(), orderOf(earlier).taken())
@@ -371,8 +406,7 @@ final class Standing {
             .filter(it -> it.result.stage() == Stage.FINAL)
             .anyMatch(it -> it.result.subject().taken().with(taken) == DIFFERENT)
         && named.stream()
-            .map(it -> values.getOrDefault(it.piece, struck.getOrDefault(it.piece, "")))
-            .allMatch(it -> ResultReader.numbersDiffer(it, values.getOrDefault(earlier.piece, "")));
+            .allMatch(it -> ResultReader.numbersDiffer(lastValueOf(it), valueOf(earlier)));
   }
 
   private boolean isListedBeside(Entry entry, Kind kind) {
@@ -422,36 +456,75 @@ final class Standing {
       }
       return isCertain ? Bearing.CONTRADICTS : Bearing.MAY_CONTRADICT;
     }
+    boolean mayBeNoNews =
+        isCertain && (mayBeTheOlder(later, earlier) || mayOnlyBePending(later, earlier));
     if (!isCertain
-        || mayBeTheOlder(later.report, earlier.report)
-        || mayOnlyBePending(later, earlier)
-        || mayOnlyComment(later.result, earlier.result, values.getOrDefault(earlier.piece, ""))) {
-      return repeats(later, earlier) && !describesAnew(later, earlier)
-          ? Bearing.NONE
-          : Bearing.MAY_BE_MEANT;
+        || mayBeNoNews
+        || mayOnlyComment(later.result, earlier.result, valueOf(earlier))) {
+      if (repeats(later, earlier) && !describesAnew(later, earlier)) {
+        return Bearing.NONE;
+      }
+      return mayBeNoNews ? Bearing.MAY_REPLACE : Bearing.MAY_BE_MEANT;
     }
     boolean mayLeaveAnAddendum =
         earlier.result.effect() == Effect.APPENDS
             && !valuesIn.containsEntry(later.report.id(), values.get(earlier.piece));
-    return later.allies >= earlier.twins && !mayLeaveAnAddendum
+    return later.allies >= earlier.twins
+            && !mayLeaveAnAddendum
+            && !mayOnlyBePending(twinFor(earlier, later), earlier)
         ? Bearing.REPLACES
         : Bearing.IS_ONE_OF_SEVERAL;
   }
 
-  /** Of a report that release 0.5.0 posted, only when it did so is known. */
-  private static boolean mayBeTheOlder(Report report, Report old) {
-    long reported = report.facts().reportedMillis();
-    return old.isImported() && reported > 0 && reported < old.facts().sentMillis();
+  /**
+   * Of a report that release 0.5.0 posted, only when it did so is known, and by another clock than
+   * the laboratory's. So it takes a higher status too to show which is the later.
+   */
+  private boolean mayBeTheOlder(Entry entry, Entry old) {
+    long reported = entry.report.facts().reportedMillis();
+    return old.report.isImported()
+        && ((reported > 0 && reported < old.report.facts().sentMillis())
+            || (entry.result.stage().compareTo(old.result.stage()) <= 0
+                && values.containsKey(old.piece)
+                && !repeats(entry, old)));
   }
 
-  /** A corrected report may list as preliminary what it does not correct. */
+  /** The one of its twins that has the earlier one's place. */
+  private Entry twinFor(Entry earlier, Entry later) {
+    List<Entry> twins = byTwins.get(twinsOf(later.report, later.result));
+    return earlier.twins > 1 && earlier.place < twins.size() ? twins.get(earlier.place) : later;
+  }
+
+  /** A corrected report may list what it does not correct in words, and with any status. */
   private boolean mayOnlyBePending(Entry later, Entry earlier) {
-    return later.result.stage() == Stage.PRELIMINARY
-        && earlier.result.effect() == Effect.GIVES_A_VALUE
-        && (stageOf(earlier).compareTo(Stage.PRELIMINARY) > 0
-            || (ResultReader.isANumber(values.getOrDefault(earlier.piece, ""))
-                && values.containsKey(later.piece)
-                && !ResultReader.mayHoldANumber(values.getOrDefault(later.piece, ""))));
+    if (earlier.result.effect() != Effect.GIVES_A_VALUE) {
+      return false;
+    }
+    boolean isPreliminary = later.result.stage() == Stage.PRELIMINARY;
+    if (isPreliminary && stageOf(earlier).compareTo(Stage.PRELIMINARY) > 0) {
+      return true;
+    }
+    String value = valueOf(later);
+    String before = valueOf(earlier);
+    if (value.isEmpty() || before.isEmpty() || later.result.effect() == Effect.VOIDS) {
+      return false;
+    }
+    if (ResultReader.saysPending(value, later.result.subject())) {
+      return earlier.result.stage() != Stage.AWAITED
+          && !ResultReader.isEmpty(before)
+          && !ResultReader.saysPending(before, earlier.result.subject());
+    }
+    boolean deletes =
+        later.result.effect() == Effect.GIVES_A_VALUE
+            && later.result.stage() != Stage.AWAITED
+            && ResultReader.isEmpty(value);
+    return ResultReader.isANumber(before)
+        && !ResultReader.mayHoldANumber(value)
+        && (isPreliminary
+            || (later.report.facts().corrected()
+                && !deletes
+                && !earlier.result.subject().isProse()
+                && !(earlier.report.isImported() && later.result.subject().isProse())));
   }
 
   /** An empty or pending line, or prose under a measurement's code, need not be a new value. */
@@ -516,7 +589,7 @@ final class Standing {
 
   private boolean notesDiffer(Entry later, Entry earlier) {
     return conflict(notes.getOrDefault(later.piece, ""), notes.getOrDefault(earlier.piece, ""))
-        || (!ResultReader.isANumber(values.getOrDefault(later.piece, ""))
+        || (!ResultReader.isANumber(valueOf(later))
             && !later.report.message().equals(earlier.report.message())
             && orderNotesDiffer(later.report, earlier.report));
   }
@@ -636,14 +709,17 @@ final class Standing {
     if (before.stream().anyMatch(it -> order.with(it.facts().order()) == SAME)) {
       return;
     }
-    boolean mayNameAnAnalyte =
+    boolean addsNoLine =
         correction.facts().results().stream()
             .allMatch(line -> before.stream().anyMatch(it -> sendsAgain(line, it)));
     for (Report earlier : before) {
       Order old = earlier.facts().order();
       boolean isAnother =
           order.test().with(old.test()) == DIFFERENT
-              ? !mayNameAnAnalyte
+              ? !addsNoLine
+                  || (!namesAnAnalyte(order)
+                      && correction.facts().results().stream()
+                          .anyMatch(it -> sendsAgain(it, earlier)))
               : order.hasAnotherSpecimenThan(old) || Times.differ(order.taken(), old.taken());
       if (isAnother
           && reports.stream()
@@ -652,6 +728,103 @@ final class Standing {
         doubtAllOf(correction, earlier);
       }
     }
+  }
+
+  /** Its test has the code or the name of one of its lines, and so may be part of a panel. */
+  private boolean namesAnAnalyte(Order order) {
+    for (Report report : reports) {
+      if (report.facts().order().test().equals(order.test())
+          && report.facts().results().stream()
+              .map(it -> it.subject().code().and(it.subject().name()))
+              .anyMatch(
+                  it ->
+                      it.sharesAnyWith(order.test())
+                          || it.has(tests.getOrDefault(report.id(), "")))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Sensitivities hold only for the organism that had been reported when they were. */
+  private void doubtIfItsParentChanged(Report child, List<Entry> all) {
+    Order order = child.facts().order();
+    List<Entry> known = new ArrayList<>();
+    List<Entry> since = new ArrayList<>();
+    for (Entry entry : all) {
+      if (order.mayFollowUp(orderOf(entry)) && order.mayHaveAsParent(entry.result.subject())) {
+        (wasKnownTo(child, entry.report) ? known : since).add(entry);
+      }
+    }
+    Set<Piece> knownPieces = known.stream().map(Entry::piece).collect(Collectors.toSet());
+    List<String> then =
+        known.stream()
+            .filter(it -> !knownPieces.contains(replacements.get(it.piece)))
+            .map(this::lastValueOf)
+            .toList();
+    for (Entry line : since) {
+      boolean cancels =
+          line.result.effect() == Effect.CANCELS_THE_ORDER
+              && known.stream()
+                  .filter(it -> it.result.effect().isAResult())
+                  .anyMatch(it -> orderOf(it).with(orderOf(line)) != DIFFERENT);
+      boolean changes =
+          revises(line)
+              && !then.contains(valueOf(line))
+              && since.stream()
+                  .filter(it -> it.report.id().equals(line.report.id()))
+                  .noneMatch(it -> isNamedInTheTitle(it, child));
+      if (cancels || changes) {
+        doubtBecauseOf(line.report, child);
+      }
+    }
+  }
+
+  /** A correction may keep its report's time, so when it was sent counts too. */
+  private static boolean wasKnownTo(Report child, Report parent) {
+    return parent.message().equals(child.message())
+        || parent.isImported()
+        || (Report.OLDEST_FIRST.compare(parent, child) < 0
+            && parent.facts().sentMillis() <= child.facts().sentMillis());
+  }
+
+  private boolean revises(Entry line) {
+    return stands(line.piece)
+        && (line.result.effect() == Effect.VOIDS
+            || (line.result.effect() == Effect.GIVES_A_VALUE
+                && line.result.stage() != Stage.AWAITED
+                && (line.report.facts().corrected()
+                    || hasReplaced.contains(line.piece)
+                    || inDoubt.contains(line.piece))));
+  }
+
+  private boolean isNamedInTheTitle(Entry line, Report child) {
+    return line.result.effect() == Effect.GIVES_A_VALUE
+        && ResultReader.gives(valueOf(line), parentOf(child));
+  }
+
+  /** A later report of its own order names another organism. */
+  private void doubtIfItsParentIsRenamed(Report child) {
+    for (Report later : reports) {
+      if (precedes(child, later)
+          && !later.message().equals(child.message())
+          && !parentOf(child).isEmpty()
+          && !parentOf(later).isEmpty()
+          && !parentOf(later).equalsIgnoreCase(parentOf(child))) {
+        doubtBecauseOf(later, child);
+      }
+    }
+  }
+
+  private void doubtBecauseOf(Report later, Report earlier) {
+    if (resultsOf(earlier).stream().anyMatch(this::stands)) {
+      bearsOn.put(later.id(), earlier.id());
+      doubtAllOf(earlier);
+    }
+  }
+
+  private String parentOf(Report child) {
+    return ReportReader.parentIn(tests.getOrDefault(child.id(), ""));
   }
 
   private static boolean sendsAgain(Result line, Report earlier) {
@@ -664,16 +837,17 @@ final class Standing {
   }
 
   private void doubtAllOf(Report later, Report earlier) {
-    if (resultsOf(earlier).stream().noneMatch(this::stands)) {
-      return;
+    if (resultsOf(earlier).stream().anyMatch(this::stands)) {
+      doubtBecauseOf(later, earlier);
+      doubtAllOf(later);
     }
-    bearsOn.put(later.id(), earlier.id());
-    for (Report report : List.of(later, earlier)) {
-      if (report.facts().results().stream().anyMatch(it -> !it.subject().equals(Subject.NONE))) {
-        inDoubt.addAll(resultsOf(report));
-      } else if (!report.facts().cancels() && orderNotes.containsKey(report.id())) {
-        notesInDoubt.addAll(resultsOf(report));
-      }
+  }
+
+  private void doubtAllOf(Report report) {
+    if (report.facts().results().stream().anyMatch(it -> !it.subject().equals(Subject.NONE))) {
+      inDoubt.addAll(resultsOf(report));
+    } else if (!report.facts().cancels() && orderNotes.containsKey(report.id())) {
+      notesInDoubt.addAll(resultsOf(report));
     }
   }
 
@@ -725,8 +899,11 @@ final class Standing {
         : result.effect();
   }
 
+  /** A partial report's final lines are given its order's time, which tells them from no other. */
   private static Twins twinsOf(Report report, Result result) {
-    return new Twins(report.message(), report.facts().order(), result.subject());
+    Report.Facts facts = report.facts();
+    Names given = facts.preliminary() && !facts.corrected() ? facts.order().taken() : Names.NONE;
+    return new Twins(report.message(), facts.order(), result.subject().without(given));
   }
 
   private static Order orderOf(Entry entry) {

@@ -87,6 +87,31 @@ class AnyOrderOfArrivalTest extends Laboratory {
     }
   }
 
+  @Test
+  void aCorrectionThatComesBeforeItsOwnSampleCostsNoOtherInTheEnd() throws Exception {
+    for (int seed = 0; seed < 400; seed++) {
+      Random random = new Random(seed);
+      List<Written> reports = new ArrayList<>();
+      int samples = 2 + seed % 2;
+      for (int i = 0; i <= samples; i++) {
+        String rest = i < samples ? "F|||20270108070" + i : "C";
+        String text = report(i, rest.substring(0, 1), "Glucose||10%d||||||%s".formatted(i, rest));
+        reports.add(new Written(text, "7N", List.of("Glucose: 10" + i)));
+      }
+      chat = new PaperChat();
+      chat.mishaps = random;
+
+      deliverAtRandom(reports, random, seed);
+
+      assertThat(valuesIn("7N"))
+          .as("seed %d", seed)
+          .isEqualTo(reports.stream().map(it -> it.values.getFirst()).toList());
+      assertThat(standing().replaceAll(".*\n" + Pattern.quote(Draft.IN_DOUBT), ""))
+          .as("seed %d", seed)
+          .doesNotContain("Glucose");
+    }
+  }
+
   /** One measurement, whose group, time and site come and go. */
   private static String describedAnyhow(int value, String status, Random random) {
     return "Potassium|%s|%d|||HH|||%s|||%s||||||%s"

@@ -2,6 +2,7 @@ package org.chainmail.cli.hl7;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -93,13 +94,15 @@ class DoubtByDefaultTest extends Laboratory {
 
   @Test
   void whatOnlyAddsToAnOrderOrRepeatsItRaisesNoDoubt() throws Exception {
-    for (int seed = 0; seed < 1500; seed++) {
+    for (int seed = 0; seed < 2500; seed++) {
       Random random = new Random(seed);
-      int shape = random.nextInt(4);
+      // The first of four choices is the same for all small seeds.
+      int shape = seed < 1500 ? random.nextInt(4) : seed % 4;
       boolean isASeries = shape < 2;
       List<Finding> findings = new ArrayList<>();
       for (int i = random.nextInt(2, 5); i > 0; i--) {
         Finding finding = new Finding();
+        finding.name = List.of("Growth", "G: bedside", "G: 2h^^^Level").get(seed % 3);
         finding.value = isASeries ? oneOf(random, "5", "6", "7") : oneOf(random, "S", "R");
         switch (shape) {
           case 0 -> finding.sampled = "0%d00".formatted(6 - i);
@@ -323,6 +326,115 @@ class DoubtByDefaultTest extends Laboratory {
           .filteredOn(Draft.IN_DOUBT::equals)
           .hasSize(second.contains("MRSA") ? 2 : 0);
     }
+  }
+
+  @Test
+  void whatIsOnlyPendingStrikesOutNothingAndTheResultThatFollowsEndsTheDoubt() throws Exception {
+    for (int seed = 0; seed < 1000; seed++) {
+      Random random = new Random(seed);
+      String name = oneOf(random, "K", "K^K: 2h", "K^K: bedside");
+      String value = oneOf(random, "6.9", "DETECTED");
+      String word =
+          value.equals("6.9")
+              ? oneOf(random, "Pending", "Folgt", "See note")
+              : oneOf(random, "Pending", "PENDING.", "Result to follow");
+      boolean hasATwin = random.nextInt(3) == 0;
+      List<String> reports = new ArrayList<>();
+      List<String> lines =
+          List.of(
+              value + "||||||" + oneOf(random, "F", "P", ""),
+              word + "||||||" + oneOf(random, "F", "C", "P", "I", ""),
+              "4.1||||||C");
+      for (int i = 0; i < lines.size(); i++) {
+        String other = (hasATwin ? name : "NA") + "||13" + i;
+        reports.add(report(i, i == 0 ? "F" : "C", other, name + "||" + lines.get(i)));
+      }
+      Collections.shuffle(reports.subList(0, 2), random);
+      chat = new PaperChat();
+
+      post(reports.get(0), reports.get(1));
+      assertThat(standing())
+          .as("seed %d", seed)
+          .containsPattern(value + ".*" + DOUBT)
+          .containsPattern(word + ".*" + DOUBT)
+          .doesNotContain(": 130");
+
+      post(reports.get(2));
+      assertThat(standing()).as("seed %d", seed).contains("4.1").doesNotContain(value, word, DOUBT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          F; NM|K||6.9; C; NM|K||""||||||C
+          F; NM|K||6.9; C; NM|K||Wrong patient||||||W
+          F; ST|K||DETECTED; C; ST|K||Absent||||||C
+          F; TX|K||3 nodes involved; C; TX|K||Pending stains, benign||||||C
+          P; ST|K||1 of 2 bottles||||||P; F; ST|K||E. coli, sensitivities pending
+          P; ST|K||Pending||||||P; P; ST|K||To follow||||||P
+          """)
+  void otherWordsStillReplace(String status, String first, String then, String second)
+      throws Exception {
+    post(report(1, status) + "OBX|1|" + first, report(2, then) + "OBX|1|" + second);
+
+    assertThat(standing()).containsOnlyOnce("K: ").doesNotContain(DOUBT);
+  }
+
+  @Test
+  void wordsThatMayBeForEitherOfTwoSamplesLeaveBothInDoubt() throws Exception {
+    post(
+        report(1, "F", "K||6.9||||||F|||202701080700", "K||Clotted||||||F|||202701080800"),
+        report(2, "C", "K||Haemolysed"));
+
+    assertThat(standing()).contains("07:00)" + DOUBT, "08:00)" + DOUBT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Right hip, V^View, true",
+    "V, V^View, false",
+    "X^View, V^View, false",
+    "View, V^View, false"
+  })
+  void aCorrectedTestPutsTheLinesThatItLeavesInDoubtUnlessItNamesItsOwn(
+      String test, String line, boolean inDoubt) throws Exception {
+    List<String> reports =
+        List.of(
+            report(1, "F", line + "||Lateral", "DX||Fracture")
+                + "OBR|2||A1|BONE\rOBX|1|NM|CA||3.4\r",
+            report(2, "C", line + "||Oblique").replace("|UE|", "|" + test + "|"),
+            report(3, "C", line + "||Frontal").replace("|UE|", "|" + test + "|"));
+    for (List<String> arriving : Collections2.permutations(reports)) {
+      chat = new PaperChat();
+      post(arriving.toArray(String[]::new));
+
+      assertThat(standing()).contains("Fracture", "3.4").doesNotContain("3.4" + DOUBT);
+      assertThat(standing().contains("Fracture" + DOUBT)).as(standing()).isEqualTo(inDoubt);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"' ', false", "'      ', true"})
+  void oneLeadingSpaceChangesNothingButAnIndentMayBeAnotherColumn(String pad, boolean inDoubt)
+      throws Exception {
+    for (String shape :
+        List.of("OBX|1|TX|R||%sX", "NTE|1||%sX", "OBX|1|ST|R||See note\rNTE|1||%sX")) {
+      chat = new PaperChat();
+      post(report(1, "F") + shape.formatted(""), report(2, "F") + shape.formatted(pad));
+
+      assertThat(standing().contains(DOUBT)).as(standing()).isEqualTo(inDoubt);
+    }
+  }
+
+  @Test
+  void aNumberOnAnotherLineDoesNotShowThatTheOrdersNoteIsNoFinding() throws Exception {
+    String lines = "\rOBX|1|NM|WBC||50\rOBX|2|ST|Culture||See note";
+    post(report(1, "F") + "NTE|1||No growth" + lines, report(2, "F") + "NTE|1||MRSA" + lines);
+
+    assertThat(standing()).contains("See note" + DOUBT).doesNotContain("50" + DOUBT);
   }
 
   private String text(int minute, List<String> lines, boolean isNumbered) {

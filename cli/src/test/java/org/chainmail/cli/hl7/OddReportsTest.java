@@ -102,6 +102,15 @@ class OddReportsTest extends Laboratory {
             "\n     Left\nHip  3\n     4");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\\.br\\", " \\.br\\\\.sp\\", "\\X0D0A\\", "\\H\\", "\\.nf\\", "~"})
+  void aTablesFirstRowKeepsItsIndentWhateverComesBeforeIt(String start) throws Exception {
+    String table = start + "     Left\\.br\\Hip  1\r";
+    post(report(1, "F") + "NTE|1||" + table + "OBX|1|FT|B||" + table);
+
+    assertThat(standing()).contains("Note:      Left\n  Note: Hip  1", "\n     Left\nHip  1");
+  }
+
   @Test
   void aContradictionPutsEveryCopyOfTheValueInDoubt() throws Exception {
     post(

@@ -55,7 +55,7 @@ class OldPostingsTest extends Laboratory {
 
   @ParameterizedTest
   @CsvSource({"10, 'CORRECTED · '", "30, 'CORRECTED · '", "10, ''", "30, ''"})
-  void anOldCorrectionGivesWayOnlyToOneThatIsDatedAfterItWasPosted(int minute, String status)
+  void anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted(int minute, String status)
       throws Exception {
     chat.nowMillis =
         LocalDateTime.of(2027, 1, 8, 9, 20)
@@ -66,7 +66,7 @@ class OldPostingsTest extends Laboratory {
 
     post(report(minute, "C", "G||7.1||||||C"));
 
-    if (minute < 20) {
+    if (minute < 20 || !status.isEmpty()) {
       assertThat(standing()).contains("G: 4.7" + DOUBT, "G: 7.1 corrected" + DOUBT);
     } else {
       assertThat(standing()).contains("G: 7.1").doesNotContain("4.7", DOUBT);
@@ -90,6 +90,30 @@ class OldPostingsTest extends Laboratory {
     post(report(3, "C", "G||9.9||||||C|||202701080830"));
 
     assertThat(standing()).contains("G: 9.9").doesNotContain("2.1", DOUBT);
+  }
+
+  @Test
+  void anOldCorrectionGivesWayToItsOwnValue() throws Exception {
+    postAsOfOld("CORRECTED · ", "4.7");
+
+    post(report(3, "C", "G||4.7||||||C"), report(4, "C", "G||7.1||||||C"));
+
+    assertThat(standing()).contains("G: 7.1").doesNotContain("4.7", DOUBT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aResultComesBackOnceTheCorrectionThatStruckItOutFitsAnotherSample(boolean isOld)
+      throws Exception {
+    if (isOld) {
+      postAsOfOld("", "2.1");
+    } else {
+      post(report(1, "F", "G||2.1||||||F|||202701080700"));
+    }
+
+    post(report(3, "C", "G||6.6||||||C"), report(2, "F", "G||9.9||||||F" + LATER_SAMPLE));
+
+    assertThat(standing()).containsPattern("G: 2.1.*" + DOUBT).contains("G: 6.6");
   }
 
   /** Leaves the message and the note that the release would. */

@@ -80,6 +80,13 @@ class WhatAReportReplacesTest extends Laboratory {
   }
 
   @Test
+  void norDoesItIfOneOfThemIsPreliminary() throws Exception {
+    post(report(1, "", "G||5.0||||||F", "G||25.0||||||P"), report(2, "", "G||5.5||||||C"));
+
+    assertThat(standing()).contains("G: 5.0" + DOUBT, "G: 25.0 preliminary" + DOUBT);
+  }
+
+  @Test
   void anAddendumReplacesNothingAndAnUnchangedValueRaisesNoDoubt() throws Exception {
     post(
         report(1, "F", "H||Carcinoma", "K||6.9", "NA||131||||||P|||202701080901"),

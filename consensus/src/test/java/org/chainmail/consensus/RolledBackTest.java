@@ -241,6 +241,42 @@ class RolledBackTest {
     assertThat(cluster.leader(0).machines.get(0).replica().mayHaveLostData()).isTrue();
   }
 
+  @Test
+  void norDoesAPledgeThatStandsIfItsHolderWentOnWithTheSilentReplica() throws IOException {
+    closedAfterStart();
+    TestNode intact = cluster.leader(0);
+    TestNode lagging = cluster.without(intact).getFirst();
+    TestNode old = cluster.without(intact).getLast();
+    cluster.cut(intact, lagging);
+    cluster.cut(lagging, intact);
+    await().until(() -> old.storedState(0).containsPledges(lagging.name()));
+    lagging.crash();
+    await().until(() -> intact.storedState(0).containsPledges(old.name()));
+    old.crash();
+    Map<TestNode, Path> image = imagesOf(List.of(old));
+    old.start();
+    commitAndLodge("stop dose", old, intact);
+
+    intact.crash();
+    rollBack(image);
+    cluster.heal();
+    List.of(lagging, old).forEach(TestNode::start);
+    await()
+        .during(LONGER_THAN_A_FOLLOWER_WAITS)
+        .until(() -> old.state(0) == ReplicaStatus.State.UNCONFIRMED);
+    intact.start();
+
+    assertThat(closed()).containsExactly(false);
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "stop dose"));
+  }
+
+  private void commitAndLodge(String command, TestNode one, TestNode other) {
+    cluster.commit(0, command, List.of(one, other));
+    long committed =
+        Math.max(one.machines.get(0).appliedPosition(), other.machines.get(0).appliedPosition());
+    await().until(() -> furthest().getIndex() >= committed);
+  }
+
   private TestNode silentBesideAStalePledge(boolean laggingRestarts) throws IOException {
     TestNode lagging = cluster.nodes.get(0);
     TestNode old = cluster.nodes.get(1);
@@ -256,10 +292,7 @@ class RolledBackTest {
         .until(
             () -> cluster.nodes.stream().allMatch(it -> it.storedState(0).getShunnedCount() == 0));
     cluster.isolate(lagging);
-    cluster.commit(0, "stop dose", List.of(old, intact));
-    long lacked =
-        Math.max(old.machines.get(0).appliedPosition(), intact.machines.get(0).appliedPosition());
-    await().until(() -> furthest().getIndex() >= lacked);
+    commitAndLodge("stop dose", old, intact);
 
     intact.crash();
     rollBack(image);

@@ -172,7 +172,7 @@ final class Pledges {
     }
   }
 
-  private List<String> heldFor(String maker) {
+  List<String> heldFor(String maker) {
     HeldPledge held =
         context.store().state().getPledgesOrDefault(maker, HeldPledge.getDefaultInstance());
     return held.getVotersIndex() == context.placement().getVotersIndex()

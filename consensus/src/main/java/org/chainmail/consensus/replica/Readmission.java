@@ -298,14 +298,21 @@ final class Readmission {
   }
 
   /**
-   * A holder's old disk may show a pledge that was taken back. The silent voter may then have all
-   * that the others lack, so only a pledge that its maker still keeps is ground to close the shard.
+   * A silent voter may have all that the others lack, unless none of them has dealt with it. One
+   * that has restarted may have an old disk, so its pledge counts only as this replica holds it.
    */
   private boolean mayRestOnAStalePledge(Placement placement, Map<String, ProbeReply> replies) {
     Set<String> counted = withAbandoned(placement, replies).keySet();
+    List<String> restarted =
+        placement.getVotersList().stream()
+            .filter(voter -> replies.containsKey(voter) && !replies.get(voter).getServing())
+            .toList();
     return placement.getVotersList().stream()
         .filter(voter -> !voter.equals(context.self()) && !counted.contains(voter))
-        .anyMatch(voter -> !context.shuns(voter));
+        .anyMatch(
+            silent ->
+                !context.shuns(silent)
+                    || restarted.stream().anyMatch(it -> !pledges.heldFor(it).contains(silent)));
   }
 
   private static boolean areVotersServing(Placement placement, Map<String, ProbeReply> replies) {

@@ -116,14 +116,13 @@ final class Lodger {
   }
 
   /** The others get each word a little later, in case those that have it lose their disks. */
-  void tick(boolean pings) {
-
+  void tick() {
     boolean everyones =
         links.all().size() <= PanelChoice.SIZE || ++ticks % TICKS_FOR_BYSTANDERS == 0;
     Predicate<WitnessLink> due =
         link ->
             everyones || lastAsked.values().stream().anyMatch(among -> among.test(link.address()));
-    links.tick(link -> pings && due.test(link));
+    links.tick(due);
     links.all().stream().filter(due).forEach(this::update);
   }
 

@@ -45,7 +45,6 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   private final Lodger lodger;
   private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
   private final Timer waits = Timings.queueWait(meters, "witnesses");
-  private volatile boolean hasReplicas;
 
   // Guarded by this.
   private List<Request> arrived = new ArrayList<>();
@@ -56,8 +55,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     this.mirror = mirror;
     words = new Words(identity.certificate().subject());
     lodger = new Lodger(identity, mirror, loop, words);
-    loop.scheduleWithFixedDelay(
-        () -> lodger.tick(hasReplicas), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    loop.scheduleWithFixedDelay(lodger::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -183,7 +181,6 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
   @Override
   public Optional<Map<String, Position>> lodged(ByteString cluster, int key, Panel panel) {
-    hasReplicas = true;
     return lodger.reach(panel).hasHeardEnough(panel)
         ? Optional.of(words.furthest(cluster, key))
         : Optional.empty();
@@ -191,7 +188,6 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
   @Override
   public Map<String, Position> heardSoFar(ByteString cluster, int key) {
-    hasReplicas = true;
     return words.told(cluster, key);
   }
 

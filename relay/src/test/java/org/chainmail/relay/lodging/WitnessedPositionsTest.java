@@ -56,6 +56,7 @@ class WitnessedPositionsTest {
   private final Closer parts = Closer.create();
   private final EventLoopGroup group = Transport.newGroup("witnesses", 1);
   private final List<HostAndPort> witnesses = List.of(freeAddress(), freeAddress(), freeAddress());
+  private final AtomicInteger pings = new AtomicInteger();
   private final AtomicInteger hangUps = new AtomicInteger();
   private final Set<LodgementFrame.Care> cares = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean nextToBeAskedHangs = new AtomicBoolean();
@@ -358,6 +359,16 @@ class WitnessedPositionsTest {
     assertThat(node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()).isFalse();
   }
 
+  /** After a silence it would have to hear every witness again before it led its first shard. */
+  @Test
+  void aNodeThatHasNoReplicaYetKeepsItsLinksFromFallingSilent() throws IOException {
+    startWitness(0);
+
+    startNode();
+
+    await().atMost(PATIENCE).until(() -> pings.get() > 20);
+  }
+
   private WitnessedPositions nodeWithThreeWitnesses(Path folder) throws IOException {
     list(witnesses, folder);
     for (int number = 0; number < 3; number++) {
@@ -419,6 +430,11 @@ class WitnessedPositionsTest {
               if (!hung.contains(number)) {
                 connection.send(Lodgements.newBuilder().setAcknowledges(true).build());
               }
+            }
+
+            @Override
+            public void onPing() {
+              pings.incrementAndGet();
             }
 
             @Override

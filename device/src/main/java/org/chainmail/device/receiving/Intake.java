@@ -209,6 +209,9 @@ public final class Intake {
       if (receipt.head().index() <= head && !Verifier.fits(state, receipt)) {
         verifier.seekEvidence(state, receipt);
       }
+    } else if (untilOverdue > OVERDUE_MILLIS) { // The clock has been set back.
+      setDebt(new Standing.Owed(receipt, owed.through(), state.steps().wallMillis()));
+      task.in(OVERDUE_MILLIS);
     } else if (untilOverdue > 0) {
       task.in(untilOverdue);
     } else if (!warnedOverdue) {

@@ -74,21 +74,9 @@ class SendingAfterRestoreTest extends DisasterWard {
   @ParameterizedTest(name = "its holder is back in time: {0}")
   @ValueSource(booleans = {false, true})
   void oneWaitsForALostEntryFromTheNoticeOnThoughThatWasMissedLongBefore(boolean returns) {
-    List<Long> backup = relay.backUp();
-    List.of(sister, nurse).forEach(DisasterWard::switchOff);
-    send(doctor, "give dose");
-    settle();
-    switchOff(doctor);
-    loseAllSince(backup);
-    sister.start();
-    world.runFor(Duration.ofMinutes(1));
-    relay.addShard();
-    settle();
-    assertThat(summaryOn(sister, ward).status().missing().orElseThrow().overdue()).isTrue();
+    letTheSisterMissALostEntry(Duration.ZERO);
 
-    site.authority().announceRestore(Maps.toMap(relay.shards(true), _ -> relay.shardCount() - 1));
-    world.runFor(Duration.ofSeconds(3));
-    assertThat(summaryOn(sister, ward).restore()).isPresent();
+    announceTheRestore();
     SendId id = queue(sister, "stop dose");
     world.runFor(Duration.ofSeconds(3));
     assertThat(wordsOn(sister)).as("what is shown while members hand back").isEmpty();
@@ -100,6 +88,59 @@ class SendingAfterRestoreTest extends DisasterWard {
     assertThat(fateOf(sister, id)).isInstanceOf(Outcome.Saved.class);
     assertThat(wordsOn(sister))
         .isEqualTo(returns ? List.of("give dose", "stop dose") : List.of("stop dose"));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what is shown while members hand back")
+  void soDoesOneWhoseClockIsHalfAMinuteFast() {
+    letTheSisterMissALostEntry(Duration.ofSeconds(30));
+
+    announceTheRestore();
+    queue(sister, "stop dose");
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(wordsOn(sister)).as("what is shown while members hand back").isEmpty();
+  }
+
+  @ParameterizedTest(name = "it is put right while the device is off: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFastClockThatIsPutRightMakesThatWaitNoLonger(boolean off) {
+    Duration error = Duration.ofHours(2);
+    letTheSisterMissALostEntry(error);
+    if (off) {
+      switchOff(sister);
+    }
+    sister.machine().shiftClock(-error.toMillis());
+    if (off) {
+      sister.start();
+    }
+
+    announceTheRestore();
+    SendId id = queue(sister, "stop dose");
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(fateOf(sister, id)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private void letTheSisterMissALostEntry(Duration clockAhead) {
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(DisasterWard::switchOff);
+    send(doctor, "give dose");
+    settle();
+    switchOff(doctor);
+    loseAllSince(backup);
+    sister.machine().shiftClock(clockAhead.toMillis());
+    sister.start();
+    world.runFor(Duration.ofMinutes(1));
+    relay.addShard();
+    settle();
+    assertThat(summaryOn(sister, ward).status().missing().orElseThrow().overdue()).isTrue();
+  }
+
+  private void announceTheRestore() {
+    site.authority().announceRestore(Maps.toMap(relay.shards(true), _ -> relay.shardCount() - 1));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(summaryOn(sister, ward).restore()).isPresent();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.lab.known.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -91,10 +92,7 @@ class ResumedMemoryTest {
     Conversation ward = resumedWithoutWitnesses();
     int shard = ward.id().shard();
     Send give = ward.send("give dose");
-    for (Server node : cluster.nodes()) {
-      Path replica = node.dataDir().resolve("shard-" + shard);
-      eventually(() -> ReplicaStore.readState(replica).getReceiptsEndedAt() > 0);
-    }
+    awaitNotesOfTheLastReceipt(shard);
 
     cluster.nodes().forEach(Server::kill);
     cluster.witnesses().forEach(Server::start);
@@ -215,6 +213,55 @@ class ResumedMemoryTest {
     List<String> served = Hospital.texts(ben, ward);
     assertThat(served).contains("good morning");
     assertThat(served).as("an order that had no receipt").doesNotContain("give dose");
+  }
+
+  /** Their disks are then just those of nodes that were resumed, and restarted. */
+  @Test
+  @Hospital.Witnesses(1)
+  @KnownIssue(failsAt = "a saved order that every copy holds")
+  void copiesFromAnOutageOfTheWitnessesKeepWhatWasSavedOnceItEnded(@TempDir Path copies)
+      throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.device("ann");
+    Credentials bens = Hospital.withoutWitness(hospital.enrol("ben"));
+    Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    saved(ward.send("give dose"));
+    int shard = ward.id().shard();
+    cluster.witnesses().forEach(Server::kill);
+    Send stop = ward.send("stop dose");
+    awaitNotesOfTheLastReceipt(shard);
+    for (Server node : cluster.nodes()) {
+      node.pause();
+      eventually(() -> Disks.isStill(node.pid().orElseThrow()));
+    }
+    for (Server node : cluster.nodes()) {
+      Disks.copy(node.dataDir(), copies.resolve(node.name()));
+    }
+    cluster.nodes().forEach(Server::resume);
+    cluster.start(cluster.witnesses());
+    saved(stop);
+    saved(ward.send("obs done"));
+    ann.suspend();
+
+    cluster.nodes().forEach(Server::kill);
+    for (Server node : cluster.nodes()) {
+      Disks.copy(copies.resolve(node.name()), node.dataDir());
+    }
+    cluster.start(cluster.nodes());
+
+    eventually(() -> cluster.awaitSettled().getShards(shard).getMayHaveLostData());
+    Device ben = hospital.open(bens, new MemoryStore());
+    get(ben.conversation(ward.id()).catchUp());
+    List<String> served = Hospital.texts(ben, ward);
+    assertThat(served).contains("give dose");
+    assertThat(served).as("a saved order that every copy holds").contains("stop dose");
+  }
+
+  private void awaitNotesOfTheLastReceipt(int shard) {
+    for (Server node : hospital.cluster().nodes()) {
+      Path replica = node.dataDir().resolve("shard-" + shard);
+      eventually(() -> ReplicaStore.readState(replica).getReceiptsEndedAt() > 0);
+    }
   }
 
   private Conversation resumedWithoutWitnesses() throws IOException {

@@ -10,8 +10,8 @@
 
 **Wrong guess.** To have readers compare the dates of all of a device's messages. That reads back for every message of a burst, and marks falsely when a clock steps back. A listener did not do either: it is not told of what another process sends.
 
-**Cost.** A request that waited also waits for later words that are ahead of it in the outbox, until it expires. If it has no file, it is shown as crossed too.
+**Cost.** A request that waited also waits for later words that are ahead of it in the outbox, [within limits](bug-later-words-stalled-a-pipe.md). If it has no file, it is shown as crossed too.
 
-**Limits.** A request that names a `user` or a `role` has its sight taken at its turn, as has one with `seen` or `reply` behind it. A Java program's message is marked only if it has a file and is no feed's.
+**Limits.** A request with `seen` or `reply` has its sight taken at its turn if it is behind one whose conversation the device lacks. A Java program's message is marked only if it has a file and is no feed's.
 
-**Tests.** `HeldUpIT`, `AgedSendsTest`. Known issues show what is left: `waiting-request-to-a-user-is-not-crossed.py` and `VersionsTest`. None of those tries a `role`.
+**Tests.** `HeldUpIT`, `AgedSendsTest`. A known issue in `VersionsTest` shows what is left.

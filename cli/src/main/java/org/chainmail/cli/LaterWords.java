@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
@@ -40,24 +41,35 @@ final class LaterWords {
   private record Scan(long through, @Nullable Message last) {}
 
   private final Device device;
+  private final Duration patience;
+  private final BooleanSupplier holdsUpOthers;
   private final Set<SendId> own =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder().maximumSize(8L * REACH).<SendId, Boolean>build().asMap());
   private final Map<ConversationId, Scan> scans = new HashMap<>();
   private final Map<ConversationId, RequestTime> looked = new HashMap<>();
 
-  LaterWords(Device device) {
+  LaterWords(Device device, Duration patience, BooleanSupplier holdsUpOthers) {
+    this.holdsUpOthers = holdsUpOthers;
     this.device = device;
+    this.patience = patience;
+  }
+
+  /** For what an earlier request has sent in another way. */
+  void onEarlier(SendId send) {
+    own.add(send);
   }
 
   /** Waits for later words that are ahead of it in the outbox, to say where they landed. */
   Send send(Content content, Conversation conversation, SendOptions given, RequestTime came) {
     SendId id = given.id().orElseGet(SendId::random);
     SendOptions options = given.withId(id);
-    if (came.age().toMillis() > Crossings.SLACK_MILLIS) {
-      boolean readersLook = content.file().isPresent() && !given.skipped().contains(0);
+    if (came.hasWaited()) {
+      // Readers look behind a file, and a strict send is refused if anything follows its "seen".
+      boolean seenIsEnough =
+          given.strict() || (content.file().isPresent() && !given.skipped().contains(0));
       Optional<Long> last = lastLanded(conversation, came);
-      if (last.isEmpty() && !readersLook) {
+      if (last.isEmpty() && !seenIsEnough) {
         awaitPending(conversation, given.expiry(), came);
         last = lastLanded(conversation, came);
       }
@@ -65,7 +77,7 @@ final class LaterWords {
         long later = last.get();
         long seen = Math.min(given.seen().orElse(later), later - 1);
         options =
-            readersLook
+            seenIsEnough
                 ? options.withSeen(seen)
                 : options
                     .withSeen(later)
@@ -87,13 +99,28 @@ final class LaterWords {
           && send.writtenAtMillis() > since
           && !own.contains(send.id())
           && !Content.isRemark(send.payload())) {
-        Optional<Outcome> pending = Optional.of(Outcome.PENDING);
-        boolean _ =
-            Waiting.until(
-                expiry.minus(came.age()), () -> !device.outcome(send.id()).join().equals(pending));
+        awaitOutcome(send, expiry.minus(came.age()));
       }
     }
     looked.put(conversation.id(), RequestTime.now());
+  }
+
+  /** Patience runs from when the words were written, so that they hold a queue up only once. */
+  private void awaitOutcome(Unsent words, Duration life) {
+    boolean _ =
+        Waiting.until(
+            life,
+            () -> {
+              if (!device.outcome(words.id()).join().equals(Optional.of(Outcome.PENDING))) {
+                return true;
+              }
+              if (System.currentTimeMillis() - words.writtenAtMillis() > patience.toMillis()
+                  && holdsUpOthers.getAsBoolean()) {
+                throw new CommandFailure(
+                    "A message that this device was given later is still pending there, and this one would land after it. Nothing was sent.");
+              }
+              return false;
+            });
   }
 
   private Optional<Long> lastLanded(Conversation conversation, RequestTime came) {

@@ -12,6 +12,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,22 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     return id.isPresent()
         ? conversation.changeMembers(removed, seats, admin == null, id.get())
         : conversation.changeMembers(removed, seats, admin == null);
+  }
+
+  boolean undoes(RosterStep step, UserId author) {
+    if (!(step.control() instanceof Control.Members made)) {
+      return false;
+    }
+    for (Control.Seat seat : made.added()) {
+      // An admin must not put off their removal by seating themselves again and again.
+      boolean isWanted = step.admitted().contains(seat.user()) || step.sender().equals(author);
+      boolean hasOtherRights = admin != null && admin != seat.admin();
+      if ((isWanted && removed.contains(seat.user()))
+          || (hasOtherRights && added.contains(seat.user()))) {
+        return true;
+      }
+    }
+    return made.removed().stream().anyMatch(added::contains);
   }
 
   /** After a restore the change lands in the newest part, whichever was named. */

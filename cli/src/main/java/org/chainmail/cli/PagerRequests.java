@@ -19,11 +19,16 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.cluster.Waiting;
+import org.chainmail.device.TeamCalls;
 import org.chainmail.protocol.UserId;
 
 /** Serves a pipe's requests about reaching people, and about being left in peace. */
 record PagerRequests(
-    DeviceAction action, Device device, PipeAddresses addresses, PipeOutput output) {
+    DeviceAction action,
+    Device device,
+    PipeAddresses addresses,
+    PipeOutput output,
+    LaterWords laterWords) {
   private static final Duration LONGEST_WATCH = Duration.ofHours(1);
 
   void mute(PipeRequest request, boolean muted) throws InterruptedException, ExecutionException {
@@ -88,6 +93,7 @@ record PagerRequests(
     output.alsoAwait(isSent);
     boolean _ = Waiting.until(action.patience, isSent);
     List<TeamCall.Leg> legs = device.onCall().teamCall(id).get().orElseThrow().legs();
+    legs.forEach(it -> laterWords.onEarlier(TeamCalls.sendOf(id, it.role())));
     answer(
         request,
         "team_called",
@@ -104,6 +110,7 @@ record PagerRequests(
             posted.sends().stream()
                 .noneMatch(
                     it -> device.outcome(it).join().orElse(null) instanceof Outcome.Pending));
+    posted.sends().forEach(laterWords::onEarlier);
     answer(request, "posted", posted.json());
   }
 

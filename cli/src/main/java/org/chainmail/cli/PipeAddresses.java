@@ -6,16 +6,17 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Summary;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
@@ -31,7 +32,7 @@ final class PipeAddresses {
 
   private final DeviceAction action;
   private final Device device;
-  private final Map<String, UserId> roles = new HashMap<>();
+  private final Map<String, UserId> roles = new ConcurrentHashMap<>();
   private final Set<ConversationId> checkedChats = new HashSet<>();
 
   PipeAddresses(DeviceAction action, Device device) {
@@ -90,6 +91,30 @@ final class PipeAddresses {
                     new CommandFailure(
                         "%s has not written to that role yet. Name someone else's call by its \"conversation\"."
                             .formatted(device.user()))));
+  }
+
+  /** As far as the device holds it. It starts nothing and waits for nobody. For any thread. */
+  List<Conversation> held(PipeRequest request) throws InterruptedException, ExecutionException {
+    if (request.conversation() != null) {
+      Conversation named = device.conversation(ConversationId.parse(request.conversation()));
+      return request.role() == null
+              && request.user() == null
+              && DeviceAction.stored(named).isPresent()
+          ? List.of(named)
+          : List.of();
+    }
+    Optional<Conversation> held = Optional.empty();
+    if (request.user() != null) {
+      UserId user = UserId.typed(request.user());
+      Optional<Summary> chat = device.thread().call(core -> core.chat(user)).get();
+      held = chat.map(it -> device.conversation(it.id()));
+    } else if (request.role() != null) {
+      UserId known = roles.get(request.role());
+      Optional<UserId> role =
+          known != null ? Optional.of(known) : heldRole(request.role()).map(Duty::role);
+      held = role.flatMap(it -> device.onCall().ownWith(it).join());
+    }
+    return held.map(it -> Successors.partsOf(device, it)).orElse(List.of());
   }
 
   /** Waits until the user has written to the role. For any thread. */

@@ -28,7 +28,9 @@ import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Patient;
 import org.chainmail.cluster.Waiting;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -51,7 +53,12 @@ final class PipeCommand extends DeviceAction {
 
   private static final Duration TROUBLE_INTERVAL = Duration.ofMillis(200);
 
-  private record Serving(PipeAddresses addresses, PipeSights sights, LaterWords laterWords) {}
+  private record Serving(
+      PipeAddresses addresses,
+      PipeSights sights,
+      LaterWords laterWords,
+      LaterChanges laterChanges,
+      UnsavedTags unsavedTags) {}
 
   private final PipeOutput output = new PipeOutput(this);
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
@@ -110,10 +117,13 @@ final class PipeCommand extends DeviceAction {
   /** The result is whether all that was asked for has ended in time. */
   private void serve(Device device, CompletableFuture<Boolean> result) {
     try {
+      PipeAddresses addresses = new PipeAddresses(this, device);
+      PipeSights sights = new PipeSights(device, addresses);
+      PipeInput input = PipeInput.reading(new Lines(System.in, LINE_BYTES), sights);
+      LaterWords laterWords = new LaterWords(device, patience, input::holdsUpOthers);
       Serving serving =
           new Serving(
-              new PipeAddresses(this, device), new PipeSights(device), new LaterWords(device));
-      PipeInput input = PipeInput.reading(new Lines(System.in, LINE_BYTES), serving.sights);
+              addresses, sights, laterWords, new LaterChanges(device), new UnsavedTags(device));
       boolean open = true;
       while (open && canGoOn()) {
         open = serveNext(device, serving, input);
@@ -133,6 +143,7 @@ final class PipeCommand extends DeviceAction {
     try {
       next = input.next();
     } catch (Lines.BadLine bad) {
+      serving.unsavedTags.onError(bad.start());
       output.error(PipeRequest.refIn(bad.start()), bad.getMessage());
       return true;
     }
@@ -142,6 +153,7 @@ final class PipeCommand extends DeviceAction {
         handle(device, serving, PipeRequest.parse(line), next);
       }
     } catch (IOException | ExecutionException | RuntimeException e) {
+      serving.unsavedTags.onError(Strings.nullToEmpty(line));
       output.error(PipeRequest.refIn(Strings.nullToEmpty(line)), FailureReporter.explain(e));
     }
     serving.sights.onServed(next.then());
@@ -160,7 +172,7 @@ final class PipeCommand extends DeviceAction {
   private void handle(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws IOException, InterruptedException, ExecutionException {
     PipeAddresses addresses = serving.addresses;
-    PagerRequests pager = new PagerRequests(this, device, addresses, output);
+    PagerRequests pager = new PagerRequests(this, device, addresses, output, serving.laterWords);
     if (!Objects.equals(request.op(), "count_notice")) {
       requireMemoryFor(request.id());
     }
@@ -176,9 +188,11 @@ final class PipeCommand extends DeviceAction {
         }
       }
       case "withdraw" -> {
+        boolean wasHeldUp = line.came().hasWaited();
         Message own = messageIn(addresses.existing(request), request);
         List<Conversation> holder = List.of(device.conversation(own.conversation()));
-        PipeSights.Known known = serving.sights.of(holder, request, line.then(), line.came());
+        PipeSights.Known known =
+            serving.sights.of(holder, request, line.then(), line.came(), wasHeldUp);
         SendOptions options =
             SendOptions.DEFAULT.withId(Messages.idOf(request.id())).withAge(line.came().age());
         answerOnceSettled(
@@ -186,17 +200,7 @@ final class PipeCommand extends DeviceAction {
             request,
             Messages.withdraw(device, known.part(), own, known.sight().declareIn(options)));
       }
-      case "tag" -> {
-        Conversation newest = newestPart(device, addresses.existing(request));
-        serving.sights.requireNoTagSince(newest, line.then(), line.came());
-        answerOnceSettled(
-            device,
-            request,
-            request.id() == null
-                ? newest.tag(request.about())
-                : newest.tag(request.about(), SendId.parse(request.id())));
-        serving.sights.onTagged(newest, request.about());
-      }
+      case "tag" -> answerOnceSettled(device, request, tag(device, serving, request, line));
       case "reached" -> pager.showReached(request);
       case "team_call" -> pager.callTeam(request);
       case "post_notice" -> pager.postNotice(request);
@@ -208,10 +212,7 @@ final class PipeCommand extends DeviceAction {
       case "duty" -> pager.showDuty(request);
       case "found" -> answerOnceSettled(device, request, found(device, request));
       case "members" ->
-          answerOnceSettled(
-              device,
-              request,
-              changeMembers(device, newestPart(device, addresses.existing(request)), request));
+          answerOnceSettled(device, request, changeMembers(device, serving, request, line));
       case "status" ->
           output.emit(
               StatusCommand.json(newestPart(device, addresses.existing(request)).summary().get())
@@ -309,14 +310,47 @@ final class PipeCommand extends DeviceAction {
     return await(device.found(wanted, id));
   }
 
-  private Send changeMembers(Device device, Conversation conversation, PipeRequest request)
+  private Send changeMembers(
+      Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws InterruptedException, ExecutionException {
+    Conversation conversation = newestPart(device, serving.addresses.existing(request));
+    MemberChange wanted =
+        new MemberChange(users(request.remove()), users(request.add()), request.admin());
+    if (laterChanges(device, serving, request, line).stream()
+        .anyMatch(it -> wanted.undoes(it, device.user()))) {
+      throw new CommandFailure(
+          "This would undo a change of members that was made while it waited. Nothing was done.");
+    }
     Send change =
-        new MemberChange(users(request.remove()), users(request.add()), request.admin())
-            .send(this, device, conversation, Optional.ofNullable(request.id()).map(SendId::parse));
+        wanted.send(
+            this, device, conversation, Optional.ofNullable(request.id()).map(SendId::parse));
+    serving.laterChanges.onQueued(change);
     lastChanges.put(conversation.id(), change);
     hasSeated = true;
     return change;
+  }
+
+  private Send tag(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
+      throws InterruptedException, ExecutionException {
+    Conversation newest = newestPart(device, serving.addresses.existing(request));
+    serving.sights.requireNoTagSince(
+        newest, line.then(), line.came(), laterChanges(device, serving, request, line));
+    Optional<Patient> wanted = request.about();
+    SendId id = Messages.idOf(request.id());
+    serving.unsavedTags.onTagging(newest, wanted, id);
+    Send change = newest.tag(wanted, id);
+    serving.laterChanges.onQueued(change);
+    serving.sights.onTagged(newest, wanted);
+    return change;
+  }
+
+  /** A repeat changes nothing, and the first may have come just before it. */
+  private List<RosterStep> laterChanges(
+      Device device, Serving serving, PipeRequest request, PipeInput.Line line)
+      throws InterruptedException, ExecutionException {
+    return PipeAddresses.isRepeat(device, request)
+        ? List.of()
+        : serving.laterChanges.since(line.then().start(), this);
   }
 
   private static List<UserId> users(@Nullable List<String> logins) {
@@ -327,6 +361,7 @@ final class PipeCommand extends DeviceAction {
 
   private Send send(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws IOException, InterruptedException, ExecutionException {
+    boolean wasHeldUp = line.came().hasWaited();
     List<Conversation> parts = serving.addresses.toSend(request);
     SendOptions options = SendOptions.DEFAULT.withStrict(request.strict());
     if (request.id() != null) {
@@ -348,9 +383,13 @@ final class PipeCommand extends DeviceAction {
       newest = Successors.onFrom(device, parts.getLast()).getLast();
       options = options.asFeed();
     } else {
-      PipeSights.Known known = serving.sights.of(parts, request, line.then(), line.came());
+      PipeSights.Known known =
+          serving.sights.of(parts, request, line.then(), line.came(), wasHeldUp);
       newest = known.part();
       options = known.sight().declareIn(options);
+    }
+    if (PipeSights.goesByTitle(request)) {
+      newest = serving.unsavedTags.guarding(newest);
     }
     Path file = request.file() == null ? null : TypedPaths.parse(request.file());
     return new Composition(

@@ -96,12 +96,16 @@ record PipeRequest(
 
   /** Of a line that may be cut short or otherwise broken, so that its error can repeat it. */
   static @Nullable String refIn(String line) {
+    return fieldIn(line, "ref");
+  }
+
+  static @Nullable String fieldIn(String line, String name) {
     try (JsonParser parser = JSON.createParser(line)) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
-        boolean isRef = parser.currentName().equals("ref");
+        boolean isWanted = parser.currentName().equals(name);
         parser.nextToken();
-        if (isRef) {
+        if (isWanted) {
           return parser.getValueAsString();
         }
         parser.skipChildren();

@@ -9,9 +9,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Spans;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Sight;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +27,31 @@ final class PipeSights {
   record Known(Conversation part, Sight sight) {}
 
   /** With null for what could not be told yet. */
-  record AsItCame(@Nullable Known known, @Nullable String title, boolean isDeferred) {
+  record AsItCame(
+      @Nullable Known known,
+      @Nullable String title,
+      boolean isDeferred,
+      LaterChanges.@Nullable Start start) {
     static final AsItCame NOTHING = new AsItCame(null, null, false);
+
+    AsItCame(@Nullable Known known, @Nullable String title, boolean isDeferred) {
+      this(known, title, isDeferred, null);
+    }
   }
 
   private record Tag(Optional<Patient> patient, long nanos) {}
 
   private final Device device;
+  private final PipeAddresses addresses;
   private final Map<ConversationId, Piped> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Tag> ownTags = new HashMap<>();
 
   /** Waiting requests whose sight is yet to be taken. A later "seen" must not count for them. */
   private final AtomicInteger deferred = new AtomicInteger();
 
-  PipeSights(Device device) {
+  PipeSights(Device device, PipeAddresses addresses) {
     this.device = device;
+    this.addresses = addresses;
   }
 
   Piped shown(Conversation conversation) {
@@ -50,19 +63,18 @@ final class PipeSights {
     String title = null;
     try {
       PipeRequest request = PipeRequest.parse(line);
-      if ("tag".equals(request.op())) {
-        return new AsItCame(null, titleToBeTagged(request), false);
+      if ("tag".equals(request.op()) || "members".equals(request.op())) {
+        return asChangeCame(request);
       }
       if (request.feed() || !("send".equals(request.op()) || "withdraw".equals(request.op()))) {
         return AsItCame.NOTHING;
       }
-      if (request.conversation() != null && request.role() == null && request.user() == null) {
-        Conversation named = device.conversation(ConversationId.parse(request.conversation()));
-        if (DeviceAction.stored(named).isPresent() && !PipeAddresses.isRepeat(device, request)) {
-          title = goesByTitle(request) ? titleAsMeant(named) : null;
-          if (deferred.get() == 0 || (request.seen() == null && request.reply() == null)) {
-            return new AsItCame(now(List.of(named), request), title, false);
-          }
+      List<Conversation> held = addresses.held(request);
+      if (!held.isEmpty() && !PipeAddresses.isRepeat(device, request)) {
+        boolean isNamed = request.conversation() != null;
+        title = isNamed && goesByTitle(request) ? titleAsMeant(held.getLast()) : null;
+        if (deferred.get() == 0 || !saysWhatWasSeen(request)) {
+          return new AsItCame(now(held, request), title, false);
         }
       }
     } catch (ExecutionException | RuntimeException _) {
@@ -78,20 +90,24 @@ final class PipeSights {
     }
   }
 
-  private @Nullable String titleToBeTagged(PipeRequest request)
-      throws InterruptedException, ExecutionException {
+  private AsItCame asChangeCame(PipeRequest request) {
     if (request.conversation() == null || PipeAddresses.isRepeat(device, request)) {
-      return null;
+      return AsItCame.NOTHING;
     }
     Conversation named = device.conversation(ConversationId.parse(request.conversation()));
-    return DeviceAction.stored(named).isPresent()
-        ? titleAsMeant(Successors.onFrom(device, named).getLast())
-        : null;
+    String title =
+        DeviceAction.stored(named).isPresent()
+            ? titleAsMeant(Successors.onFrom(device, named).getLast())
+            : null;
+    return new AsItCame(null, title, false, LaterChanges.start(device, named));
   }
 
   /** At a tag's turn. It must not overwrite one that its author cannot have known of. */
-  void requireNoTagSince(Conversation newest, AsItCame then, RequestTime came) {
-    if (then.title == null || then.title.isEmpty()) {
+  void requireNoTagSince(
+      Conversation newest, AsItCame then, RequestTime came, List<RosterStep> later) {
+    if (then.title == null
+        || then.title.isEmpty()
+        || later.stream().noneMatch(it -> it.control() instanceof Control.Rename)) {
       return;
     }
     Optional<Patient> known =
@@ -113,9 +129,19 @@ final class PipeSights {
 
   /**
    * At the request's turn. A tag that an earlier request has made meanwhile is its author's own.
+   *
+   * @param wasHeldUp by earlier requests
    */
-  Known of(List<Conversation> parts, PipeRequest request, AsItCame then, RequestTime came)
+  Known of(
+      List<Conversation> parts,
+      PipeRequest request,
+      AsItCame then,
+      RequestTime came,
+      boolean wasHeldUp)
       throws InterruptedException, ExecutionException {
+    if (request.conversation() == null) {
+      return ofUnnamed(parts, request, then.known, wasHeldUp);
+    }
     Known known = then.known != null ? then.known : now(parts, request);
     if (then.title == null) {
       return known;
@@ -137,6 +163,29 @@ final class PipeSights {
         : new Known(part.requiring(new Condition.About(meant)), known.sight);
   }
 
+  /** A user or a role may lead to another conversation by now, and adds a condition of its own. */
+  private Known ofUnnamed(
+      List<Conversation> parts, PipeRequest request, @Nullable Known then, boolean wasHeldUp)
+      throws InterruptedException, ExecutionException {
+    Known now = now(parts, request);
+    if (then != null && Successors.partsOf(device, now.part).contains(then.part)) {
+      return new Known(now.part.part(then.part.id()), then.sight);
+    }
+    if (!wasHeldUp || saysWhatWasSeen(request)) {
+      return now;
+    }
+    // Its author has read nothing here. Only a strict send needs to pass what is no news.
+    return new Known(
+        now.part,
+        request.strict()
+            ? shown(now.part).sightThrough(0)
+            : new Sight(0, Spans.NONE, now.sight.missedBeforeRestore()));
+  }
+
+  private static boolean saysWhatWasSeen(PipeRequest request) {
+    return request.seen() != null || request.reply() != null;
+  }
+
   private Known now(List<Conversation> parts, PipeRequest request)
       throws InterruptedException, ExecutionException {
     Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
@@ -146,10 +195,11 @@ final class PipeSights {
     Sight sight = sight(parts, newest, request);
     Long seen = parts.size() == 1 && newest.equals(parts.getLast()) ? request.seen() : null;
     return new Known(
-        goesByTitle(request) ? shown(newest).aboutThePatientSeen(seen, newest) : newest, sight);
+        goesByTitle(request) ? shown(newest).aboutThePatientSeen(seen, sight, newest) : newest,
+        sight);
   }
 
-  private static boolean goesByTitle(PipeRequest request) {
+  static boolean goesByTitle(PipeRequest request) {
     return "send".equals(request.op())
         && request.correct() == null
         && request.reply() == null
@@ -157,7 +207,7 @@ final class PipeSights {
   }
 
   private String titleAsMeant(Conversation part) {
-    return device.thread().call(core -> core.conversation(part.id()).titleAsMeant()).join();
+    return Printed.titleAsMeant(device, part);
   }
 
   /**

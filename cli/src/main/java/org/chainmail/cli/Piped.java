@@ -102,9 +102,9 @@ final class Piped {
     return printed.sight(lastWithoutNews(seen, shown()));
   }
 
-  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle)
+  Conversation aboutThePatientSeen(@Nullable Long seen, Sight sight, Conversation handle)
       throws InterruptedException, ExecutionException {
-    return printed.aboutTheKnownPatient(seen, handle);
+    return printed.aboutTheKnownPatient(seen, sight.missedBeforeRestore(), handle);
   }
 
   private long shown() {

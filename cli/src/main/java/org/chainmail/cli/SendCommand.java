@@ -127,7 +127,9 @@ final class SendCommand extends DeviceAction {
         aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());
     SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
     if (!feed && correct == null && reply == null && about.patient().isEmpty()) {
-      conversation = new Printed(device, conversation).aboutTheKnownPatient(null, conversation);
+      conversation =
+          new Printed(device, conversation)
+              .aboutTheKnownPatient(null, options.missedBeforeRestore(), conversation);
     }
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
@@ -140,7 +142,7 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
-      LaterWords laterWords = file == null ? null : new LaterWords(device);
+      LaterWords laterWords = file == null ? null : new LaterWords(device, patience, () -> true);
       status =
           reportWithin(
               patience, message.send(this, device, parts, conversation, options, came, laterWords));

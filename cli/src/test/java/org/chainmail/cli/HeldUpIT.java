@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pipe's request that waits behind a file counts as of when it came. */
 @Tag("release")
@@ -24,7 +28,7 @@ class HeldUpIT extends SharedWard {
 
   @BeforeAll
   static void enroll() {
-    ward.enroll("ada", "ben");
+    ward.enroll("ada", "ben", "cy", "dan", "eve");
   }
 
   @BeforeEach
@@ -142,6 +146,172 @@ class HeldUpIT extends SharedWard {
     assertThat(Stream.of("first", "second").map(this::outcomeOf)).containsOnly("saved");
   }
 
+  @Test
+  void aStrictSendIsRefusedAfterItsAuthorsLaterWords() throws Exception {
+    String elsewhere = ward.create("ada", "Bed 5", "ben");
+    String quiet = ward.create("ada", "Bed 6", "ben");
+    String order = "{'op':'send','ref':'%s','conversation':'%s','text':'give','strict':true}";
+    holdUp(json(order, "stopped", elsewhere), json(order, "alone", quiet));
+    ward.as("ada", "send", elsewhere, "STOP").succeeds();
+    release();
+
+    assertThat(answerTo("stopped").path("reason").asText()).isEqualTo("position_taken");
+    assertThat(outcomeOf("alone")).isEqualTo("saved");
+    assertThat(Ward.texts(ward.read("ben", elsewhere))).containsExactly("STOP");
+  }
+
+  @Test
+  void aChangeOfMembersUndoesNoLaterOne() throws Exception {
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
+    ward.as("ada", "add", chat, "cy").succeeds();
+    holdUp(
+        request("members", "promote", "'add':['cy'],'admin':true"),
+        request("members", "seat", "'add':['dan']"),
+        request("members", "unseat", "'remove':['eve']"));
+    ward.as("ada", "remove", chat, "cy").succeeds();
+    ward.read("ben", chat);
+    ward.as("ben", "add", chat, "dan", "eve").succeeds();
+    ward.as("ben", "remove", chat, "dan").succeeds();
+    release();
+
+    assertThat(Stream.of("promote", "seat", "unseat"))
+        .allSatisfy(it -> assertThat(answerTo(it).toString()).contains("Nothing was done"));
+    assertThat(members()).containsExactlyInAnyOrder("ada", "ben", "eve");
+  }
+
+  @Test
+  void changesThatWaitTogetherAreAllSaved() throws Exception {
+    holdUp(
+        request("members", "in", "'add':['cy','dan']"),
+        request("members", "out", "'remove':['cy']"),
+        request("members", "back", "'add':['cy']"));
+    ward.as("ada", "add", chat, "dan", "eve").succeeds();
+    release();
+
+    assertThat(Stream.of("in", "out", "back").map(this::outcomeOf)).containsOnly("saved");
+    assertThat(members()).containsExactlyInAnyOrder("ada", "ben", "cy", "dan", "eve");
+  }
+
+  @Test
+  void aChangeUndoesOneThatWasMadeWhileItsDeviceWasOff() throws Exception {
+    ward.as("ada", "add", chat, "ben", "cy", "--admin").succeeds();
+    pipe.succeeds();
+    ward.read("ben", chat);
+    ward.as("ben", "remove", chat, "cy").succeeds();
+    pipe = ward.as("ada", "pipe");
+    holdUp(request("members", "back", "'add':['cy']"));
+    release();
+
+    assertThat(outcomeOf("back")).isEqualTo("saved");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"user,cy,cy", "role,Airway,dan"})
+  void itCrossesThatHoweverItIsAddressed(String field, String name, String reader)
+      throws Exception {
+    ward.onCluster("authority", "role", "Airway", "--people=dan").succeeds();
+    String send = "{'op':'send','ref':'%s','%s':'%s','text':'give'}";
+    pipe.input(List.of(json(send, "first", field, name)));
+    String theirs = answerTo("first").get("conversation").asText();
+    warn(reader, theirs);
+    holdUp(json(send, "informed", field, name));
+    release();
+    assertThat(asRead("informed", reader).path("crossed").asBoolean()).isFalse();
+
+    holdUp(json(send, "order", field, name));
+    warn(reader, theirs);
+    release();
+    assertThat(asRead("order", reader).path("crossed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void itCrossesAChatThatBeganMeanwhile() throws Exception {
+    holdUp(json("{'op':'send','ref':'order','user':'eve','text':'give'}"));
+    Typed eve =
+        ward.as("eve", "pipe").input(List.of(json("{'op':'send','user':'ada','text':'allergic'}")));
+    ward.read("ada", eve.succeeds().line().get("conversation").asText());
+    release();
+
+    assertThat(asRead("order", "eve").path("crossed").asBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'patient':'Bob','patient_number':''", "'patient':'Bob','number':'H3'"})
+  void anOrderIsNotGivenThePatientWhomAFailedTagWasToReplace(String fields) {
+    pipe.input(List.of(request("tag", "bad", fields), request("send", "order", "'text':'give'")));
+    assertThat(answerTo("bad").path("event").asText()).isEqualTo("error");
+    pipe.input(
+        List.of(
+            request("send", "late", "'text':'give'"),
+            request("send", "feed", "'text':'give','feed':true"),
+            request("send", "named", "'text':'give','patient':'Ann','patient_number':'H1'"),
+            request("tag", "good", "'patient':'Bob','patient_number':'H3'"),
+            request("send", "again", "'text':'give'")));
+
+    assertThat(Stream.of("order", "late", "feed").map(it -> answerTo(it).path("reason").asText()))
+        .containsOnly("patient_changed");
+    assertThat(outcomeOf("named")).isEqualTo("saved");
+    assertThat(asRead("again").path("patient").asText()).isEqualTo("Bob");
+  }
+
+  @Test
+  void aPatientWhomItsTagReplacedCanComeBack() {
+    pipe.input(List.of(request("tag", "bob", "'patient':'Bob','patient_number':'H3'")));
+    assertThat(outcomeOf("bob")).isEqualTo("saved");
+    ward.as("ada", "tag", chat, "--patient=Ann", "--patient-number=H1").succeeds();
+    pipe.input(List.of(request("send", "order", "'text':'give'")));
+
+    assertThat(asRead("order").path("patient").asText()).isEqualTo("Ann");
+  }
+
+  @Test
+  void aTagReplacesOneThatWasMadeWhileItsDeviceWasOff() {
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
+    pipe.succeeds();
+    ward.read("ben", chat);
+    for (String round : List.of("1", "2", "3")) {
+      ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=Z" + round).succeeds();
+      pipe = ward.as("ada", "pipe");
+      pipe.input(List.of(request("tag", "bob", "'patient':'Bob','patient_number':'H3'")));
+
+      assertThat(outcomeOf("bob")).isEqualTo("saved");
+      pipe.succeeds();
+    }
+  }
+
+  @Test
+  void aTagDoesNotOverwriteOneThatAColleagueMadeMeanwhile() throws Exception {
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
+    holdUp(request("tag", "stale", "'patient':'Bob','patient_number':'H3'"));
+    ward.read("ben", chat);
+    ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
+    release();
+
+    assertThat(answerTo("stale").toString()).contains("Nothing was done");
+  }
+
+  @Test
+  void anEarlierTeamCallIsNotTakenForLaterWords() throws Exception {
+    ward.onCluster("authority", "role", "Cardio", "--people=ben").succeeds();
+    holdUp(
+        json("{'op':'team_call','ref':'call','roles':['Cardio'],'text':'give'}"),
+        json("{'op':'send','ref':'stop','role':'Cardio','text':'STOP'}"));
+    release();
+
+    assertThat(asRead("stop").has("overtaken_by")).isFalse();
+  }
+
+  private static void warn(String author, String conversation) {
+    ward.read(author, conversation);
+    ward.as(author, "send", conversation, "allergic").succeeds();
+    assertThat(Ward.texts(ward.read("ada", conversation))).endsWith("allergic");
+  }
+
+  private List<String> members() {
+    pipe.input(List.of(json("{'op':'status','ref':'status','conversation':'%s'}", chat)));
+    return answerTo("status").get("members").valueStream().map(JsonNode::asText).toList();
+  }
+
   /** The pause makes what follows later by more than dates can differ by chance. */
   private void holdUp(String... requests) throws InterruptedException {
     String slow = request("send", "slow", "'text':'chart','file':'%s'".formatted(slowFile));
@@ -154,9 +324,13 @@ class HeldUpIT extends SharedWard {
   }
 
   private JsonNode asRead(String ref) {
+    return asRead(ref, "ben");
+  }
+
+  private JsonNode asRead(String ref, String reader) {
     assertThat(outcomeOf(ref)).isEqualTo("saved");
     long index = answerTo(ref).get("index").asLong();
-    return ward.read("ben", chat).stream()
+    return ward.read(reader, answerTo(ref).get("conversation").asText()).stream()
         .filter(it -> it.path("index").asLong() == index)
         .findAny()
         .orElseThrow();
@@ -176,8 +350,10 @@ class HeldUpIT extends SharedWard {
   }
 
   private String request(String op, String ref, String fields) {
-    return "{'op':'%s','ref':'%s','conversation':'%s',%s}"
-        .formatted(op, ref, chat, fields)
-        .replace('\'', '"');
+    return json("{'op':'%s','ref':'%s','conversation':'%s',%s}", op, ref, chat, fields);
+  }
+
+  private static String json(String form, String... values) {
+    return Strings.lenientFormat(form, (Object[]) values).replace('\'', '"');
   }
 }

@@ -33,6 +33,7 @@ import org.chainmail.device.conversation.ExportParts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 
@@ -60,6 +61,12 @@ public final class ConversationHistory implements MessageSource {
             it -> given.getOrDefault(it, Spans.NONE),
             List.of())
         .in(parts());
+  }
+
+  public List<RosterStep> rosterStepsAfter(long index) {
+    return active().state.view().roster().steps().stream()
+        .filter(step -> step.index() > index)
+        .toList();
   }
 
   public Optional<Long> metAtMillis() {

@@ -54,9 +54,14 @@ public final class TeamCalls {
     }
 
     SendId sendTo(UserId role) {
-      return SendId.startOf(
-          Hash.digest(new Encoder().raw(id.bytes()).name(role.name()).toBytes()).bytes());
+      return sendOf(id, role);
     }
+  }
+
+  /** The id of one role's message. */
+  public static SendId sendOf(SendId call, UserId role) {
+    return SendId.startOf(
+        Hash.digest(new Encoder().raw(call.bytes()).name(role.name()).toBytes()).bytes());
   }
 
   private final DeviceCore device;

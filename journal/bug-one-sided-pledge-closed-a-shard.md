@@ -6,10 +6,14 @@
 
 **Cause.** [The earlier fix](bug-stale-pledge-closed-a-shard.md) asked only whether B itself still shunned A. That says nothing of what C did with A.
 
-**Fix.** B must also hold, on its own disk, the pledge of each voter that has restarted to shun the silent ones (`Readmission`).
+**Fix.** Each voter that has restarted must also have pledged to shun the silent ones, both by its own disk and by B's (`Readmission`).
 
-**Not chosen.** To go by the pledge in C's answer, which may be from its old disk. To ask it of voters that have run on too: their logs hold all that they promised, and one that is ahead of B could never have its pledge held there, so nobody would close a shard that was resumed.
+**A wrong first guess** went by B's disk alone. That passed the case with three. With five, the others can take their pledges back while B is down, and the check's script still failed.
 
-**Test.** `RolledBackTest.norDoesAPledgeThatStandsIfItsHolderWentOnWithTheSilentReplica`, seen to fail first.
+**Not chosen.** To ask it of voters that have run on too: their logs hold all that they promised, and one that is ahead of B could never have its pledge held there, so nobody would close a shard that was resumed.
 
-**Cost.** With three replicas none was found, since C waits for A in any case. With five, a shard that was truly rolled back can now wait for a silent voter, until that is started or abandoned.
+**Tests.** `RolledBackTest.norDoesAPledgeThatStandsIfItsHolderWentOnWithTheSilentReplica` and `FiveReplicasRollbackTest.pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing`, each seen to fail first.
+
+**Cost.** A shard that was truly rolled back waits for a silent voter, until that is started or abandoned, unless all the disks are from a time when they shunned it.
+
+**Left,** by reading. With five, B can still close if it was down when C took its pledge back, C's disk is from before that, and the third that answers never stopped shunning the silent ones.

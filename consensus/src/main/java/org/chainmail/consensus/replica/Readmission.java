@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -298,21 +299,23 @@ final class Readmission {
   }
 
   /**
-   * A silent voter may have all that the others lack, unless none of them has dealt with it. One
-   * that has restarted may have an old disk, so its pledge counts only as this replica holds it.
+   * A silent voter may have all that the others lack, unless none of them has dealt with it. Either
+   * the maker or the holder of a pledge may have missed that it was taken back, so both must have
+   * it.
    */
   private boolean mayRestOnAStalePledge(Placement placement, Map<String, ProbeReply> replies) {
     Set<String> counted = withAbandoned(placement, replies).keySet();
-    List<String> restarted =
-        placement.getVotersList().stream()
-            .filter(voter -> replies.containsKey(voter) && !replies.get(voter).getServing())
-            .toList();
+    Set<String> shunnedByAll = new HashSet<>(context.shunned());
+    replies.forEach(
+        (node, reply) -> {
+          if (placement.getVotersList().contains(node) && !reply.getServing()) {
+            shunnedByAll.retainAll(reply.getPledgingList());
+            shunnedByAll.retainAll(pledges.heldFor(node));
+          }
+        });
     return placement.getVotersList().stream()
         .filter(voter -> !voter.equals(context.self()) && !counted.contains(voter))
-        .anyMatch(
-            silent ->
-                !context.shuns(silent)
-                    || restarted.stream().anyMatch(it -> !pledges.heldFor(it).contains(silent)));
+        .anyMatch(silent -> !shunnedByAll.contains(silent));
   }
 
   private static boolean areVotersServing(Placement placement, Map<String, ProbeReply> replies) {
@@ -329,7 +332,7 @@ final class Readmission {
         all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
     Collection<String> givers =
         clearance.leadersFrom(receipted, found.position()).orElse(placement.getVotersList());
-    boolean mayBeCopies = isLastTermOnlyOnASurvivor(found.position(), all.values());
+    boolean mayBeCopies = isLastTermOnlyOnSurvivors(placement, found.position(), all.values());
     return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
             && givers.stream()
                 .map(node -> all.getOrDefault(node, EMPTY_DISK))
@@ -341,11 +344,13 @@ final class Readmission {
 
   /**
    * A term takes a majority, so those that have restarted may be copies from before it, though the
-   * survivor has heard of no receipt in it.
+   * survivors have heard of no receipt in it.
    */
-  private static boolean isLastTermOnlyOnASurvivor(Position best, Collection<ProbeReply> all) {
+  private static boolean isLastTermOnlyOnSurvivors(
+      Placement placement, Position best, Collection<ProbeReply> all) {
     List<ProbeReply> holders = all.stream().filter(it -> it.getTerm() >= best.getTerm()).toList();
-    return holders.size() == 1 && holders.getFirst().getServing();
+    return holders.size() < Groups.majority(placement.getVotersCount())
+        && holders.stream().anyMatch(ProbeReply::getServing);
   }
 
   /** A disk that lacks a receipted entry may be an old copy, whose note is of an earlier outage. */

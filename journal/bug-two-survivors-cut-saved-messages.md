@@ -1,0 +1,11 @@
+# With five replicas, three cold copies made two survivors cut a saved message
+
+**Found by** an independent check by a model, from reading, and then shown on nodes in one process.
+
+**How it showed.** Two replicas were cut off just after an election. The other three gave a receipt, and went back to copies from before that term. The shard cut the message off, though all five held it.
+
+**Cause.** [The fix for three replicas](bug-cold-copies-cut-saved-messages.md) distrusted the copies' notes only if exactly one replica held the last term.
+
+**Fix.** It does so if fewer than a majority hold it, and one of them has run on (`Readmission`). With three replicas that is the same rule.
+
+**Test.** `FiveReplicasRollbackTest.twoSurvivorsCutNothingOnTheWordOfCopiesThatLackTheLastTerm`, seen to fail first.

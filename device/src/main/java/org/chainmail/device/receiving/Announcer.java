@@ -28,7 +28,7 @@ public final class Announcer {
     /** For whatever is announced at this moment. */
     Arrival now();
 
-    JoinBacklog newBacklog(long checkpoint);
+    JoinBacklog newBacklog(long untold, long checkpoint);
 
     /** {@code begun} says whether listeners have heard of this part already. */
     boolean awaitsEarlierPart(boolean begun);
@@ -144,7 +144,7 @@ public final class Announcer {
       held.holdFrom(state.id(), untold);
     }
     if (untold <= checkpoint && skipped == null) {
-      skipped = events.newBacklog(checkpoint);
+      skipped = events.newBacklog(untold, checkpoint);
       told = Math.max(told, checkpoint);
       if (state.view().shown() < checkpoint) {
         ArrivalTimes arrivals = new ArrivalTimes(state);
@@ -174,9 +174,14 @@ public final class Announcer {
         state.markChanged();
       }
     }
-    if (skipped != null && !waits && skipped.areAtHand()) {
+    if (skipped != null && !waits && skipped.areAtHand(awaitsFirstKey(state.view().keyring()))) {
       skipped.onToldThrough(pass(skipped.next(), through, -1, this::heedAndTell));
       skipped = skipped.next() > through ? null : skipped;
+    }
+    if (skipped == null) {
+      held.endBacklog(state.id());
+    } else {
+      held.keepBacklog(state.id(), skipped.firstOwed());
     }
   }
 

@@ -1,7 +1,6 @@
 package org.chainmail.device.receiving;
 
 import org.chainmail.client.DeviceListener;
-import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.history.Backfill;
@@ -26,7 +25,8 @@ public final class JoinBacklog {
   private final Backfill backfill;
   private final Foreground foreground;
   private final long checkpoint;
-  private final long admission;
+  private final long untold;
+  private final long first;
   private long next;
   private Stage stage = Stage.FIRST_SCREEN;
 
@@ -36,6 +36,7 @@ public final class JoinBacklog {
       Waiters waiters,
       Backfill backfill,
       Foreground foreground,
+      long untold,
       long checkpoint) {
     this.state = state;
     this.task = task;
@@ -43,17 +44,24 @@ public final class JoinBacklog {
     this.backfill = backfill;
     this.foreground = foreground;
     this.checkpoint = checkpoint;
+    this.untold = untold;
     Access.Member member = state.view().access().members().get(state.user());
     // The state no longer says when a former member was admitted.
-    admission = member == null ? 0 : Math.min(member.admittedAt(), checkpoint + 1);
+    long admission = member == null ? 0 : Math.min(member.admittedAt(), checkpoint + 1);
+    first = Math.max(admission, untold);
     // A shared PC would fetch them again at every sign-in.
     long lookBack = state.self().signIn().isPresent() ? 0 : DeviceListener.LOOK_BACK;
-    next = Math.max(admission, checkpoint + 1 - lookBack);
+    next = Math.max(first, checkpoint + 1 - lookBack);
   }
 
   /** The first index that listeners have not been told of. */
   long next() {
     return next;
+  }
+
+  /** The same, but counting any gap that they have yet to be told of. */
+  long firstOwed() {
+    return stage == Stage.AT_HAND ? next : untold;
   }
 
   void onToldThrough(long index) {
@@ -65,9 +73,9 @@ public final class JoinBacklog {
   }
 
   /** If not, they are being fetched, or will be once the newest entries can be read. */
-  boolean areAtHand() {
-    View view = state.view();
-    if (stage == Stage.FIRST_SCREEN && (view.shown() > checkpoint || next > checkpoint)) {
+  boolean areAtHand(boolean awaitsFirstKey) {
+    boolean isReadable = state.view().shown() > checkpoint && !awaitsFirstKey;
+    if (stage == Stage.FIRST_SCREEN && (isReadable || next > checkpoint)) {
       stage = Stage.FETCHING;
       waiters.until(this::fetch);
     }
@@ -87,8 +95,8 @@ public final class JoinBacklog {
     }
     next = Math.max(next, oldest);
     long lastSkipped = next - 1;
-    if (lastSkipped >= admission) {
-      state.listeners().tell(listener -> listener.onGap(state.id(), admission, lastSkipped));
+    if (lastSkipped >= first) {
+      state.listeners().tell(listener -> listener.onGap(state.id(), first, lastSkipped));
     }
     stage = Stage.AT_HAND;
     task.soon();

@@ -1,23 +1,25 @@
 package org.chainmail.device.step;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 
 /**
  * The successors whose entries listeners have yet to hear of, because an earlier part of the ward
- * comes first. They are stored, since the wait may outlast the process.
+ * comes first. They are stored, since the wait may outlast the process. So is what a join has
+ * skipped, which the next process takes over in the same way.
  */
 public final class HeldNews {
   private static final String NOTE = "held-news";
 
   private final DeviceStore store;
   private final Map<ConversationId, Long> firstUntold = new LinkedHashMap<>(0);
+  private final Map<ConversationId, Long> backlogs = new HashMap<>(0);
 
   HeldNews(DeviceStore store) {
     this.store = store;
@@ -38,18 +40,32 @@ public final class HeldNews {
   }
 
   public void holdFrom(ConversationId id, long index) {
-    change(held -> held.put(id, index));
+    firstUntold.put(id, index);
+    save(id);
   }
 
   public void release(ConversationId id) {
-    change(held -> held.remove(id));
+    firstUntold.remove(id);
+    save(id);
+  }
+
+  /** Only for the next process: it does not make this one {@link #covers cover} the conversation. */
+  public void keepBacklog(ConversationId id, long firstOwed) {
+    if (!Objects.equals(backlogs.put(id, firstOwed), firstOwed)) {
+      save(id);
+    }
+  }
+
+  public void endBacklog(ConversationId id) {
+    if (backlogs.remove(id) != null) {
+      save(id);
+    }
   }
 
   /** Another process may hold others. */
-  private void change(Consumer<Map<ConversationId, Long>> edit) {
-    edit.accept(firstUntold);
+  private void save(ConversationId id) {
     Map<ConversationId, Long> all = stored();
-    edit.accept(all);
+    all.compute(id, (_, _) -> backlogs.containsKey(id) ? backlogs.get(id) : firstUntold.get(id));
     store.putNote(
         NOTE,
         new Encoder()

@@ -8,6 +8,6 @@
 
 **Fix.** `LaterWords` is given the ids of a team call's messages, and of a notice's.
 
-**Left open.** The call [keeps its later date](bug-waiting-call-lands-after-a-stop.md), so the two times can be out of order.
+The call's late date was [fixed separately](bug-waiting-call-lands-after-a-stop.md).
 
 **Test.** `HeldUpIT.anEarlierTeamCallIsNotTakenForLaterWords`, which failed first. None tries a notice.

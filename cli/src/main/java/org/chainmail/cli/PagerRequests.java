@@ -68,11 +68,12 @@ record PagerRequests(
   /**
    * Holds up later requests until every role's call is saved, so that the pipe does not end first.
    */
-  void callTeam(PipeRequest request) throws InterruptedException, ExecutionException {
+  void callTeam(PipeRequest request, RequestTime came)
+      throws InterruptedException, ExecutionException {
     Content words = Content.of(required(request.text(), "text"));
     SendId id =
         TeamCallCommand.start(
-            action, device, request.id(), required(request.roles(), "roles"), words);
+            action, device, request.id(), required(request.roles(), "roles"), words, came);
     Thread.startVirtualThread(
         () -> {
           try {

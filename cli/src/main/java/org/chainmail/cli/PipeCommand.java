@@ -202,7 +202,7 @@ final class PipeCommand extends DeviceAction {
       }
       case "tag" -> answerOnceSettled(device, request, tag(device, serving, request, line));
       case "reached" -> pager.showReached(request);
-      case "team_call" -> pager.callTeam(request);
+      case "team_call" -> pager.callTeam(request, line.came());
       case "post_notice" -> pager.postNotice(request);
       case "count_notice" -> pager.countNotice(request);
       case "mute" -> pager.mute(request, true);

@@ -142,7 +142,7 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
-      LaterWords laterWords = file == null ? null : new LaterWords(device, patience, () -> true);
+      LaterWords laterWords = new LaterWords(device, patience, () -> true);
       status =
           reportWithin(
               patience, message.send(this, device, parts, conversation, options, came, laterWords));

@@ -52,7 +52,7 @@ final class TeamCallCommand extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    SendId call = start(this, device, id, roles, Content.of(text));
+    SendId call = start(this, device, id, roles, Content.of(text), RequestTime.now());
     TeamCall last =
         watch(
             device,
@@ -75,13 +75,19 @@ final class TeamCallCommand extends DeviceAction {
   }
 
   static SendId start(
-      DeviceAction action, Device device, @Nullable String id, List<String> names, Content words)
+      DeviceAction action,
+      Device device,
+      @Nullable String id,
+      List<String> names,
+      Content words,
+      RequestTime came)
       throws InterruptedException, ExecutionException {
     SendId call = Messages.idOf(id);
     // A repeat must not fail for want of the relay, since the first may land.
-    if (!device.onCall().repeatTeamCall(call, names, words).get()) {
+    if (!device.onCall().repeatTeamCall(call, names, words, came.age()).get()) {
       action.awaitConnectionOr(device, "NOBODY was called.");
-      device.onCall().callTeam(call, rolesNamed(action, device, names), words).get();
+      List<Duty> roles = rolesNamed(action, device, names);
+      device.onCall().callTeam(call, roles, words, came.age()).get();
     }
     return call;
   }

@@ -301,6 +301,29 @@ class HeldUpIT extends SharedWard {
     assertThat(asRead("stop").has("overtaken_by")).isFalse();
   }
 
+  @Test
+  void aTeamCallIsMarkedIfItLandsAfterItsAuthorsLaterWords() throws Exception {
+    ward.onCluster("authority", "role", "Renal", "--people=ben").succeeds();
+    JsonNode hello = ward.as("ada", "send", "Renal", "hello", "--json").succeeds().line();
+    String call = hello.get("conversation").asText();
+    holdUp(json("{'op':'team_call','ref':'call','roles':['Renal'],'text':'give'}"));
+    JsonNode stop = ward.as("ada", "send", call, "STOP", "--json").succeeds().line();
+    release();
+
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(
+            () ->
+                pipe.lines().stream()
+                    .anyMatch(it -> it.path("event").asText().equals("team_called")));
+    assertThat(ward.read("ben", call))
+        .filteredOn(it -> it.path("body").asText().equals("give"))
+        .singleElement()
+        .satisfies(
+            it ->
+                assertThat(it.path("overtaken_by").asLong()).isEqualTo(stop.get("index").asLong()));
+  }
+
   private static void warn(String author, String conversation) {
     ward.read(author, conversation);
     ward.as(author, "send", conversation, "allergic").succeeds();

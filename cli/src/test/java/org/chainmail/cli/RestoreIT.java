@@ -237,7 +237,14 @@ class RestoreIT {
 
       assertThat(
               order
-                  .send(null, dan, List.of(part), part, options, RequestTime.now(), null)
+                  .send(
+                      null,
+                      dan,
+                      List.of(part),
+                      part,
+                      options,
+                      RequestTime.now(),
+                      new LaterWords(dan, Typed.PATIENCE, () -> true))
                   .await(Typed.PATIENCE))
           .as("a strict send that has seen nothing of the successor")
           .isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));

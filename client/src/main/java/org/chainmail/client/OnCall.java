@@ -1,5 +1,6 @@
 package org.chainmail.client;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,9 +86,16 @@ public final class OnCall {
 
   /** Sends one urgent message to each role. A repeat under the same id calls nobody twice. */
   public CompletableFuture<Void> callTeam(SendId id, List<Duty> roles, Content words) {
+    return callTeam(id, roles, words, Duration.ZERO);
+  }
+
+  /** The same for a call that was asked for that long ago. Its date and life count from then. */
+  public CompletableFuture<Void> callTeam(
+      SendId id, List<Duty> roles, Content words, Duration age) {
+    long askedNanos = System.nanoTime() - age.toNanos();
     Map<UserId, String> called = new LinkedHashMap<>();
     roles.forEach(it -> called.put(it.role(), it.name()));
-    return thread.perform(core -> core.teamCalls().start(id, called, words));
+    return thread.perform(core -> core.teamCalls().start(id, called, words, since(askedNanos)));
   }
 
   /**
@@ -95,19 +103,30 @@ public final class OnCall {
    * names.
    */
   public CompletableFuture<Boolean> repeatTeamCall(SendId id, List<String> names, Content words) {
+    return repeatTeamCall(id, names, words, Duration.ZERO);
+  }
+
+  public CompletableFuture<Boolean> repeatTeamCall(
+      SendId id, List<String> names, Content words, Duration age) {
+    long askedNanos = System.nanoTime() - age.toNanos();
     Set<String> named = new HashSet<>(names);
     return thread.call(
         core -> {
+          Duration waited = since(askedNanos);
           Map<UserId, String> called = new LinkedHashMap<>();
           core.teamCalls()
               .find(id)
               .ifPresent(call -> call.legs().forEach(it -> called.put(it.role(), it.name())));
           boolean isRepeat = !called.isEmpty() && named.equals(new HashSet<>(called.values()));
           if (isRepeat) {
-            core.teamCalls().start(id, called, words);
+            core.teamCalls().start(id, called, words, waited);
           }
           return isRepeat;
         });
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
   }
 
   /** Who is coming, for one of the last ten team calls that this device made. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.DeviceTime;
@@ -211,6 +212,11 @@ public final class DeviceCore {
 
   public DeviceTime time() {
     return parts.clock.now();
+  }
+
+  /** For one queue of requests, whose earlier sends never count as later. */
+  public LaterSends laterSends(Predicate<SendId> isEarlier) {
+    return new LaterSends(parts, isEarlier);
   }
 
   /** It holds no state, and may be kept from step to step. */

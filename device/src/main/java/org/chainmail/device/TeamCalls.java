@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +78,11 @@ public final class TeamCalls {
    * only those that were not.
    */
   public void start(SendId id, Map<UserId, String> roles, Content words) {
+    start(id, roles, words, Duration.ZERO);
+  }
+
+  /** The same for a call that was asked for that long ago. Its date and life count from then. */
+  public void start(SendId id, Map<UserId, String> roles, Content words, Duration age) {
     if (roles.isEmpty() || roles.size() > MOST_ROLES || words.text().isBlank()) {
       throw new MalformedException(
           "a team call needs some words, and 1 to " + MOST_ROLES + " roles");
@@ -85,7 +91,7 @@ public final class TeamCalls {
     Kept call =
         new Kept(
             id,
-            now(),
+            now() - age.toMillis(),
             roles.entrySet().stream()
                 .map(it -> new Callee(it.getKey(), it.getValue(), ""))
                 .toList());
@@ -99,7 +105,7 @@ public final class TeamCalls {
       SendId send = call.sendTo(callee.role);
       if (parts.store.outgoing(send) == null && device.waitingCalls.find(send).isEmpty()) {
         device.dismissNotice(WaitingCalls.noticeOf(send));
-        device.waitingCalls.add(send, id, callee.role, callee.name, payload);
+        device.waitingCalls.add(send, id, callee.role, callee.name, payload, age);
       }
     }
   }

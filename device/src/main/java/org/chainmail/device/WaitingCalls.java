@@ -66,6 +66,7 @@ public final class WaitingCalls {
   }
 
   private static final String NOTE = "waiting-calls";
+  private static final long LOOK_AGAIN_MILLIS = 100;
 
   private final DeviceCore device;
   private final DeviceParts parts;
@@ -82,11 +83,11 @@ public final class WaitingCalls {
     return stored().stream().filter(it -> it.send.equals(send)).findAny();
   }
 
-  void add(SendId send, SendId team, UserId role, String name, Payload words) {
+  void add(SendId send, SendId team, UserId role, String name, Payload words, Duration age) {
     MonotonicClock clock = parts.steps.longestClock();
-    long monotonic = parts.steps.nowMillis() + clock.aheadMillis();
-    Call call =
-        new Call(send, team, role, name, parts.steps.wallMillis(), clock.name(), monotonic, words);
+    long monotonic = parts.steps.nowMillis() + clock.aheadMillis() - age.toMillis();
+    long wall = parts.steps.wallMillis() - age.toMillis();
+    Call call = new Call(send, team, role, name, wall, clock.name(), monotonic, words);
     save(Stream.concat(stored().stream(), Stream.of(call)).toList());
     takeUp();
   }
@@ -131,15 +132,19 @@ public final class WaitingCalls {
     if (!left.isPositive()) {
       fail(call, TOO_LATE);
     } else if (stored().contains(call)) {
+      SendOptions options =
+          SendOptions.DEFAULT
+              .withId(call.send)
+              .withAge(Comparators.max(Duration.ZERO, LIFE.minus(left)));
+      if (!(device.laterSends(_ -> false).turnOf(thread, options, false)
+          instanceof LaterSends.Go go)) {
+        parts.steps.task(() -> queue(call, thread)).in(LOOK_AGAIN_MILLIS);
+        return;
+      }
       ConversationCore conversation =
           device.conversation(thread).requiring(new Condition.OnCall(call.role));
       try {
-        conversation.send(
-            call.words,
-            SendOptions.DEFAULT
-                .withId(call.send)
-                .withAge(Comparators.max(Duration.ZERO, LIFE.minus(left))),
-            SendWatcher.NONE);
+        conversation.send(call.words, go.options(), SendWatcher.NONE);
         remove(call);
       } catch (MalformedException e) {
         fail(call, String.valueOf(e.getMessage()));

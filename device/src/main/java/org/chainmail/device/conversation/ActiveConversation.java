@@ -734,6 +734,7 @@ public final class ActiveConversation
 
   @Override
   public JoinBacklog newBacklog(long untold, long checkpoint) {
-    return new JoinBacklog(state, catchUp, waiters, backfill(), device.foreground(), untold, checkpoint);
+    return new JoinBacklog(
+        state, catchUp, waiters, backfill(), device.foreground(), untold, checkpoint);
   }
 }

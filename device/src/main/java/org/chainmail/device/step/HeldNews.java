@@ -49,7 +49,9 @@ public final class HeldNews {
     save(id);
   }
 
-  /** Only for the next process: it does not make this one {@link #covers cover} the conversation. */
+  /**
+   * Only for the next process: it does not make this one {@link #covers cover} the conversation.
+   */
   public void keepBacklog(ConversationId id, long firstOwed) {
     if (!Objects.equals(backlogs.put(id, firstOwed), firstOwed)) {
       save(id);

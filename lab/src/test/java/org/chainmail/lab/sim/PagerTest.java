@@ -317,6 +317,42 @@ class PagerTest extends DisasterWard {
   }
 
   @Test
+  void aTeamCallThatLandsAfterItsDevicesLaterWordsIsMarked() {
+    site.authority().listRole(ROLE, List.of(doctor.user()), 300);
+    settle();
+    Map<UserId, String> roles = Map.of(ROLE, "Cardiology");
+    sister.run(it -> it.teamCalls().start(it.newSendId(), roles, Content.of("Arrest")));
+    settle();
+    ConversationId chat = newestCall().conversation();
+    List<Runnable> thaws =
+        relay.nodes().stream().map(it -> it.machine().process().freeze()).toList();
+    sister.run(
+        it ->
+            it.conversation(chat).send(Content.of("STOP").toPayload(), PATIENT, SendWatcher.NONE));
+    world.runFor(Duration.ofSeconds(1));
+    sister.run(
+        it ->
+            it.teamCalls().start(it.newSendId(), roles, Content.of("GIVE"), Duration.ofSeconds(4)));
+    world.runFor(Duration.ofSeconds(1));
+    thaws.forEach(Runnable::run);
+    world.runFor(Duration.ofSeconds(30));
+
+    List<Message> read = messagesOn(doctor, chat);
+    assertThat(read).hasSize(3);
+    assertThat(read.getLast().index()).isEqualTo(newestCall().index());
+    assertThat(read.getLast().overtakenBy()).hasValue(read.get(1).index());
+  }
+
+  private Message newestCall() {
+    return now(sister, it -> it.teamCalls().recent())
+        .getFirst()
+        .legs()
+        .getFirst()
+        .call()
+        .orElseThrow();
+  }
+
+  @Test
   void aTeamCallCallsEachRoleOnceAndSaysWhichItCouldNot() {
     site.authority().listRole(ROLE, List.of(doctor.user()), 300);
     settle();

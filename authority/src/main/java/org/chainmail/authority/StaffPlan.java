@@ -48,13 +48,15 @@ public record StaffPlan(
    * Compares the two.
    *
    * @param kept those who stay although the list lacks them, beside services and the keeper
-   * @param possibleNamesakes those who are not to be invited again, or given a staff number
+   * @param possibleNamesakes those who are not to be invited again
+   * @param givesFirstNumbers whether a known login that has no staff number takes the list's
    */
   public static StaffPlan of(
       List<PersonRecord> directory,
       StaffList list,
       Set<UserId> kept,
       Set<UserId> possibleNamesakes,
+      boolean givesFirstNumbers,
       Duration invitations)
       throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
@@ -74,8 +76,9 @@ public record StaffPlan(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
       Set<Change> changes = changes(before, person);
       Order.Builder order = person.toOrder();
-      if (possibleNamesakes.contains(person.user())) {
-        if (changes.remove(Change.INVITED_AGAIN)) {
+      boolean mayBeNamesake = possibleNamesakes.contains(person.user());
+      if (mayBeNamesake || (!givesFirstNumbers && changes.contains(Change.NUMBERED))) {
+        if (mayBeNamesake && changes.remove(Change.INVITED_AGAIN)) {
           uninvited.add(person.user());
         } else if (changes.contains(Change.NUMBERED)) {
           unnumbered.add(person.user());

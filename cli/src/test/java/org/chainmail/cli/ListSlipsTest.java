@@ -194,6 +194,24 @@ class ListSlipsTest extends OperatorTest {
     assertThat(operate(Exit.DONE, "invite", "--csv", list)).contains("jsmith");
   }
 
+  @ParameterizedTest
+  @CsvSource({"--renamed, Jo Stone", "--returning, John Smith"})
+  void norDoesAnotherOptionGiveItThatNumber(String option, String name) throws IOException {
+    enrol(operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith"));
+    if (option.equals("--returning")) {
+      operate(Exit.DONE, "revoke", "jsmith", "--leaver");
+    }
+    String list = staffList(HEADINGS, "jsmith," + name + ",2");
+
+    String changes = operate(Exit.DONE, "sync", list, "--apply", option, "--out", path("sent"));
+    String warning = told;
+
+    assertThat(operate(Exit.DONE, "invite", "--csv", list)).doesNotContain("jsmith");
+    assertThat(changes).contains("jsmith", name).doesNotContain("numbered");
+    assertThat(warning).contains("Not numbered", "jsmith");
+    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--same-person")).startsWith("numbered");
+  }
+
   @Test
   void aLoginAloneAsksForItsOwnersFurtherDeviceAndSaysWhose() throws IOException {
     operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");

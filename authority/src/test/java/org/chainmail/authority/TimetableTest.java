@@ -141,6 +141,37 @@ class TimetableTest {
     awaitHolder("cy");
   }
 
+  @Test
+  void aFileThatOnlyGivesThePresentShiftABackupKeepsItsStandIn() throws Exception {
+    load(shift(-1, 1, "ann"), shift(1, 2, "cy"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    load(shift(-1, 1, "ann").setBackup("bob"), shift(1, 2, "bob"));
+
+    assertThat(duty().rota().people()).contains(new UserId("cy"));
+    assertThat(dueAt(System.currentTimeMillis())).isEmpty();
+    assertThat(duty().holder()).contains(new UserId("cy"));
+
+    load(shift(-1, 1, "bob"));
+    awaitHolder("bob");
+  }
+
+  @Test
+  void aFilesNewBackupReplacesOneWhoWasNamedByHandBesideTheShiftsHolder() throws Exception {
+    load(shift(-1, 1, "ann"), shift(1, 2, "cy"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(
+            ROLE, duty().head(), new UserId("ann"), Optional.of(new UserId("cy")), cy));
+    hospital.clockAhead = Duration.ofMinutes(1);
+
+    load(shift(-1, 1, "ann").setBackup("bob"), shift(1, 2, "cy"));
+
+    await().atMost(60, SECONDS).until(() -> duty().backup().equals(Optional.of(new UserId("bob"))));
+  }
+
   private void standInWithBobAsBackup() throws IOException {
     load(shift(-1, 1, "ann").setBackup("cy"), shift(1, 2, "ann").setBackup("bob"));
     awaitHolder("ann");

@@ -116,6 +116,7 @@ final class RoleCommand extends AuthorityAction {
       throw misuse(
           "A file with times needs --zone, such as Europe/London, and does not go with --by-hand.");
     }
+    List<Duty> before = hasShifts ? dutiesIn(authority.decrees()) : List.of();
     List<Rota> changed =
         authority.listRoles(
             orders.stream()
@@ -135,6 +136,11 @@ final class RoleCommand extends AuthorityAction {
                   "%s: %d shifts from %s."
                       .formatted(
                           it.getName(), it.getShiftsCount(), time(it.getShifts(0).getFromMs()))));
+      for (Duty duty : before) {
+        orders.stream()
+            .filter(it -> Names.sameRole(it.getName(), duty.rota().name()))
+            .forEach(it -> tellOfStandIn(duty, it, changed));
+      }
     } else if (changed.isEmpty() && !byHand) {
       tell("Nothing has changed.");
     }
@@ -142,6 +148,30 @@ final class RoleCommand extends AuthorityAction {
         authority,
         rota -> orders.stream().anyMatch(it -> Names.sameRole(it.getName(), rota.name())));
     return Exit.DONE;
+  }
+
+  /** Only the authority has the shifts that the file replaced, so the rule is given. */
+  private void tellOfStandIn(Duty before, ListRole order, List<Rota> changed) {
+    UserId holder = before.holder().orElse(null);
+    if (holder == null
+        || before.handover().filter(it -> !it.request().isByTimetable()).isEmpty()) {
+      return;
+    }
+    long now = System.currentTimeMillis();
+    String held =
+        "%s held %s by a handover, with %s as backup."
+            .formatted(
+                holder, before.rota().name(), before.backup().map(UserId::name).orElse("nobody"));
+    if (changed.stream()
+        .anyMatch(it -> it.role().equals(before.role()) && !it.people().contains(holder))) {
+      tell("%s This file takes %s off its rota.".formatted(held, holder));
+    } else if (order.getShiftsList().stream()
+        .filter(it -> it.getFromMs() <= now && now < it.getToMs())
+        .anyMatch(it -> !it.getHolder().equals(holder.name()))) {
+      tell(
+          held
+              + " That stands, in place of the file's holder and backup, unless the file gives the present shift a new holder or start. 'authority role' shows who has it.");
+    }
   }
 
   /** By what the authority will do, so a shift of someone who has no device is a gap too. */

@@ -178,6 +178,29 @@ class PagerIT {
   }
 
   @Test
+  void aFileThatDiffersFromAStandInNamesHim() throws IOException {
+    loadRenal("nurse", "", "locum");
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(() -> ward.as("locum", "oncall", "Renal", "--record").succeeds().out().contains("timetable"));
+    // So soon after another handover, the first try is only told of that one.
+    await()
+        .atMost(Typed.PATIENCE)
+        .untilAsserted(() -> ward.as("locum", "oncall", "Renal", "--take").succeeds());
+
+    assertThat(loadRenal("nurse", "doctor", "nurse")).contains("locum", "That stands");
+    assertThat(loadRenal("doctor", "", "nurse")).contains("locum", "off its rota");
+  }
+
+  private String loadRenal(String holder, String backup, String next) throws IOException {
+    Files.writeString(
+        folder.resolve("renal.csv"),
+        "Role,Login,From,To,Backup\nRenal,%s,%s,%s,%s\nRenal,%s,%s,%s,\n"
+            .formatted(holder, inHours(-1), inHours(5), backup, next, inHours(5), inHours(9)));
+    return ward.onCluster("authority", "role", "--csv=renal.csv", "--zone=UTC").succeeds().err();
+  }
+
+  @Test
   void aPipeDoesTheSame() {
     String chat = "'conversation':'" + ward.create("doctor", "Bed 5", "nurse") + "'";
     assertThat(

@@ -94,7 +94,7 @@ public final class Timekeeper {
     Stream<String> byShifts =
         until(order.getShifts(0).getFromMs(), old, nowMillis).stream()
             .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()));
-    boolean isSameNow = agreeAt(nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
+    boolean isSameNow = keepsSwap(role, nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
     Stream<String> present =
         Stream.concat(
                 Stream.of(duty.holder(), duty.backup()).flatMap(Optional::stream),
@@ -124,7 +124,7 @@ public final class Timekeeper {
     }
     next.addAllShifts(order.getShiftsList());
     // Loading a file again must not undo a swap within a shift that it leaves as it was.
-    boolean isSameNow = old != null && agreeAt(nowMillis, old, next.build());
+    boolean isSameNow = old != null && keepsSwap(role, nowMillis, old, next.build());
     next.setSinceMs(old != null && isSameNow ? old.getSinceMs() : nowMillis);
     // Nor may one that lacks the shifts since a swap bring that back.
     if (old != null
@@ -250,10 +250,23 @@ public final class Timekeeper {
         .isPresent();
   }
 
-  /** Whether both have the same shift then, or neither has one. */
-  private static boolean agreeAt(long millis, Timetable one, Timetable other) {
+  /**
+   * Whether both have the same shift then, or neither has one. Its backup does not count while
+   * someone stands in, or the role would go back to a holder who may have gone home.
+   */
+  private boolean keepsSwap(UserId role, long millis, Timetable old, Timetable next) {
     Predicate<Spell> isShift = it -> !it.holder.isEmpty();
-    return spellAt(one, millis).filter(isShift).equals(spellAt(other, millis).filter(isShift));
+    Spell was = spellAt(old, millis).filter(isShift).orElse(null);
+    Spell now = spellAt(next, millis).filter(isShift).orElse(null);
+    if (was == null || now == null) {
+      return was == null && now == null;
+    }
+    boolean hasStandIn =
+        standIns(role, old, millis)
+            .flatMap(it -> it.people().stream().findFirst())
+            .filter(it -> !it.name().equals(was.holder))
+            .isPresent();
+    return was.equals(hasStandIn ? new Spell(now.fromMillis, now.holder, was.backup) : now);
   }
 
   /** Empty before the first shift. */

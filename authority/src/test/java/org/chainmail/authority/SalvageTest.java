@@ -300,7 +300,8 @@ class SalvageTest {
     Path file = Files.writeString(hospital.root.resolve("staff.csv"), "login\nann\n");
     StaffList list = StaffList.read(file, SheetFormat.USUAL, null, null);
     StaffPlan sync =
-        StaffPlan.of(hospital.operator().people(), list, Set.of(BEN), Set.of(), true, Duration.ofDays(1));
+        StaffPlan.of(
+            hospital.operator().people(), list, Set.of(BEN), Set.of(), true, Duration.ofDays(1));
     hospital.operator().draft(sync.steps().stream().map(StaffPlan.Step::order).toList()).apply();
 
     handBack(current);

@@ -109,7 +109,8 @@ class StaffListTest {
             .map(user -> PersonRecord.newBuilder().setUser(user).build())
             .toList();
 
-    assertThatThrownBy(() -> StaffPlan.of(staff, list, Set.of(), Set.of(), true, Duration.ofDays(1)))
+    assertThatThrownBy(
+            () -> StaffPlan.of(staff, list, Set.of(), Set.of(), true, Duration.ofDays(1)))
         .hasMessageContainingAll(": 2\n", "line 2: b is named only", "line 2: c is named only");
   }
 

@@ -31,21 +31,33 @@ record PagerRequests(
     LaterWords laterWords) {
   private static final Duration LONGEST_WATCH = Duration.ofHours(1);
 
-  void mute(PipeRequest request, boolean muted) throws InterruptedException, ExecutionException {
+  void mute(PipeRequest request, boolean muted, PipeInput.Line line, LaterAttention later)
+      throws InterruptedException, ExecutionException {
     Conversation conversation = addresses.existing(request).getLast();
     action.await(conversation.catchUp());
-    action.await(conversation.setMuted(muted));
+    boolean isSoAlready = conversation.isMuted().get() == muted;
+    later.change(
+        action, line, /* silences= */ muted, isSoAlready, () -> conversation.setMuted(muted));
     answer(request, "muted", AttentionCommands.json(conversation.id(), muted));
   }
 
-  void goOffDuty(PipeRequest request) throws IOException, InterruptedException, ExecutionException {
+  void goOffDuty(PipeRequest request, PipeInput.Line line, LaterAttention later)
+      throws IOException, InterruptedException, ExecutionException {
     Instant until = AttentionCommands.timeIn(required(request.until(), "until"));
-    action.await(device.goOffDuty(until, Optional.ofNullable(request.cover()).map(UserId::typed)));
+    Optional<UserId> cover = Optional.ofNullable(request.cover()).map(UserId::typed);
+    later.change(
+        action,
+        line,
+        /* silences= */ true,
+        /* isSoAlready= */ false,
+        () -> device.goOffDuty(until, cover));
     answer(request, "duty", AttentionCommands.json(device.user(), device.absence().get()));
   }
 
-  void comeOnDuty(PipeRequest request) throws InterruptedException, ExecutionException {
-    action.await(device.comeOnDuty());
+  void comeOnDuty(PipeRequest request, PipeInput.Line line, LaterAttention later)
+      throws InterruptedException, ExecutionException {
+    boolean isSoAlready = device.absence().get().isEmpty();
+    later.change(action, line, /* silences= */ false, isSoAlready, device::comeOnDuty);
     answer(request, "duty", AttentionCommands.json(device.user(), Optional.empty()));
   }
 

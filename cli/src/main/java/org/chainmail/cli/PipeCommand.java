@@ -58,7 +58,9 @@ final class PipeCommand extends DeviceAction {
       PipeSights sights,
       LaterWords laterWords,
       LaterChanges laterChanges,
-      UnsavedTags unsavedTags) {}
+      UnsavedTags unsavedTags,
+      LaterAttention duty,
+      LaterAttention mutes) {}
 
   private final PipeOutput output = new PipeOutput(this);
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
@@ -123,7 +125,13 @@ final class PipeCommand extends DeviceAction {
       LaterWords laterWords = new LaterWords(device, patience, input::holdsUpOthers);
       Serving serving =
           new Serving(
-              addresses, sights, laterWords, new LaterChanges(device), new UnsavedTags(device));
+              addresses,
+              sights,
+              laterWords,
+              new LaterChanges(device),
+              new UnsavedTags(device),
+              LaterAttention.ofDuty(device),
+              LaterAttention.ofMutes(device));
       boolean open = true;
       while (open && canGoOn()) {
         open = serveNext(device, serving, input);
@@ -205,10 +213,10 @@ final class PipeCommand extends DeviceAction {
       case "team_call" -> pager.callTeam(request, line.came());
       case "post_notice" -> pager.postNotice(request);
       case "count_notice" -> pager.countNotice(request);
-      case "mute" -> pager.mute(request, true);
-      case "unmute" -> pager.mute(request, false);
-      case "off_duty" -> pager.goOffDuty(request);
-      case "on_duty" -> pager.comeOnDuty(request);
+      case "mute" -> pager.mute(request, true, line, serving.mutes);
+      case "unmute" -> pager.mute(request, false, line, serving.mutes);
+      case "off_duty" -> pager.goOffDuty(request, line, serving.duty);
+      case "on_duty" -> pager.comeOnDuty(request, line, serving.duty);
       case "duty" -> pager.showDuty(request);
       case "found" -> answerOnceSettled(device, request, found(device, request));
       case "members" ->

@@ -26,16 +26,21 @@ final class PipeSights {
   /** A sight counts in this part, whose handle requires the patient that its author knew of. */
   record Known(Conversation part, Sight sight) {}
 
-  /** With null for what could not be told yet. */
+  /**
+   * With null for what could not be told yet.
+   *
+   * @param attention the serial of the record of duty or mutes that it would replace
+   */
   record AsItCame(
       @Nullable Known known,
       @Nullable String title,
       boolean isDeferred,
-      LaterChanges.@Nullable Start start) {
+      LaterChanges.@Nullable Start start,
+      long attention) {
     static final AsItCame NOTHING = new AsItCame(null, null, false);
 
     AsItCame(@Nullable Known known, @Nullable String title, boolean isDeferred) {
-      this(known, title, isDeferred, null);
+      this(known, title, isDeferred, null, 0);
     }
   }
 
@@ -65,6 +70,12 @@ final class PipeSights {
       PipeRequest request = PipeRequest.parse(line);
       if ("tag".equals(request.op()) || "members".equals(request.op())) {
         return asChangeCame(request);
+      }
+      if ("off_duty".equals(request.op()) || "on_duty".equals(request.op())) {
+        return new AsItCame(null, null, false, null, LaterAttention.ofDuty(device).held());
+      }
+      if ("mute".equals(request.op()) || "unmute".equals(request.op())) {
+        return new AsItCame(null, null, false, null, LaterAttention.ofMutes(device).held());
       }
       if (request.feed() || !("send".equals(request.op()) || "withdraw".equals(request.op()))) {
         return AsItCame.NOTHING;
@@ -99,7 +110,7 @@ final class PipeSights {
         DeviceAction.stored(named).isPresent()
             ? titleAsMeant(Successors.onFrom(device, named).getLast())
             : null;
-    return new AsItCame(null, title, false, LaterChanges.start(device, named));
+    return new AsItCame(null, title, false, LaterChanges.start(device, named), 0);
   }
 
   /** At a tag's turn. It must not overwrite one that its author cannot have known of. */

@@ -153,8 +153,7 @@ final class RoleCommand extends AuthorityAction {
   /** Only the authority has the shifts that the file replaced, so the rule is given. */
   private void tellOfStandIn(Duty before, ListRole order, List<Rota> changed) {
     UserId holder = before.holder().orElse(null);
-    if (holder == null
-        || before.handover().filter(it -> !it.request().isByTimetable()).isEmpty()) {
+    if (holder == null || before.handover().filter(it -> !it.request().isByTimetable()).isEmpty()) {
       return;
     }
     long now = System.currentTimeMillis();

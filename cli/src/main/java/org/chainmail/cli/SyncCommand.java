@@ -60,7 +60,12 @@ final class SyncCommand extends AuthorityAction {
     List<PersonRecord> directory = authority.people();
     StaffPlan plan =
         StaffPlan.of(
-            directory, list, kept, options.possibleNamesakes(list, directory), options.samePerson, options.lifetime());
+            directory,
+            list,
+            kept,
+            options.possibleNamesakes(list, directory),
+            options.samePerson,
+            options.lifetime());
     tellWhoStaysThoughGone(directory, list);
     InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
     if (!plan.unnumbered().isEmpty()) {

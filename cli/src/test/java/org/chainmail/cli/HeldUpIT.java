@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +55,43 @@ class HeldUpIT extends SharedWard {
     release();
 
     assertThat(answerTo("order").path("reason").asText()).isEqualTo("patient_changed");
+  }
+
+  @Test
+  void goingOffDutyDoesNotUndoAReturnThatWasMadeMeanwhile() throws Exception {
+    holdUp(json("{'op':'on_duty','ref':'on'}"), offDuty("off"));
+    ward.as("ada", "duty", "--on").succeeds();
+    release();
+
+    assertThat(answerTo("on").path("event").asText()).isEqualTo("duty");
+    assertThat(answerTo("off").toString()).contains("Nothing was done");
+    assertThat(ward.as("ada", "duty").succeeds().out()).contains("not off duty");
+  }
+
+  @Test
+  void aMuteDoesNotUndoAnUnmutingThatWasMadeMeanwhile() throws Exception {
+    holdUp(json("{'op':'mute','ref':'mute','conversation':'%s'}", chat));
+    ward.as("ada", "mute", chat, "--off").succeeds();
+    release();
+
+    assertThat(answerTo("mute").toString()).contains("Nothing was done");
+    assertThat(ward.as("ada", "mute", "--json").succeeds().out()).doesNotContain(chat);
+  }
+
+  @Test
+  void changesOfDutyThatWaitedFollowEarlierOnesAndEachOther() throws Exception {
+    ward.as("ada", "duty", "--on").succeeds();
+    holdUp(offDuty("first"), offDuty("second"), json("{'op':'on_duty','ref':'on'}"));
+    release();
+
+    for (String ref : List.of("first", "second", "on")) {
+      assertThat(answerTo(ref).path("event").asText()).isEqualTo("duty");
+    }
+  }
+
+  private static String offDuty(String ref) {
+    String until = LocalDate.now(ZoneOffset.UTC).plusDays(3) + " 08:00";
+    return json("{'op':'off_duty','ref':'%s','until':'%s'}", ref, until);
   }
 
   @Test

@@ -182,7 +182,12 @@ class PagerIT {
     loadRenal("nurse", "", "locum");
     await()
         .atMost(Typed.PATIENCE)
-        .until(() -> ward.as("locum", "oncall", "Renal", "--record").succeeds().out().contains("timetable"));
+        .until(
+            () ->
+                ward.as("locum", "oncall", "Renal", "--record")
+                    .succeeds()
+                    .out()
+                    .contains("timetable"));
     // So soon after another handover, the first try is only told of that one.
     await()
         .atMost(Typed.PATIENCE)

@@ -94,7 +94,8 @@ public final class Timekeeper {
     Stream<String> byShifts =
         until(order.getShifts(0).getFromMs(), old, nowMillis).stream()
             .flatMap(it -> Stream.of(it.getHolder(), it.getBackup()));
-    boolean isSameNow = keepsSwap(role, nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
+    boolean isSameNow =
+        keepsSwap(role, nowMillis, old, changedBy(role, order, nowMillis).orElse(old));
     Stream<String> present =
         Stream.concat(
                 Stream.of(duty.holder(), duty.backup()).flatMap(Optional::stream),

@@ -10,7 +10,12 @@ import org.chainmail.consensus.storage.Disk;
 
 /** A folder of the editions of one thing, each named by a number that grows, and by its time. */
 record Editions(Bucket bucket, String folder) {
-  record Edition(String key, long number, long atMillis) {}
+  record Edition(String key, long number, long atMillis) {
+    /** How the keys of all editions with this number begin. */
+    String keyWithoutTime() {
+      return key.substring(0, key.lastIndexOf('-') + 1);
+    }
+  }
 
   static final Comparator<Edition> BY_TIME = Comparator.comparingLong(Edition::atMillis);
   static final Comparator<Edition> BY_NUMBER =

@@ -64,7 +64,7 @@ final class Fetching {
 
   static IOException damaged(Bucket bucket, String key) {
     return new BadObject(
-        "The object %s in %s is damaged. Delete it: running nodes then send it again, and a restore does without it"
+        "The object %s in %s is damaged. Delete it: running nodes then send it again. Until they have, a restore lacks what only it held"
             .formatted(key, bucket));
   }
 }

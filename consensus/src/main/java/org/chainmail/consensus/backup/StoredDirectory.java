@@ -20,6 +20,9 @@ import org.chainmail.protocol.Hash;
 
 /** The authority's directory in a backup. An edition ends with a hash of all that it holds. */
 final class StoredDirectory {
+  private static final String EARLIER_EDITION =
+      "a restore tries the next edition, if there is one. That may lack revocations: repeat them with 'chainmail authority revoke --repeated'";
+
   private record Ending(Edition edition, ByteString hash) {
     boolean isIn(byte[] directory) {
       int length = Math.toIntExact(edition.number());
@@ -109,7 +112,19 @@ final class StoredDirectory {
 
   private byte[] read(Edition edition) throws IOException {
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    Fetching.forEach(partsOf(edition), parts::get, whole::writeBytes);
+    List<ByteString> digests;
+    try {
+      digests = partsOf(edition);
+    } catch (BadObject e) {
+      throw new BadObject("%s. Without it, %s".formatted(e.getMessage(), EARLIER_EDITION));
+    }
+    try {
+      Fetching.forEach(digests, parts::get, whole::writeBytes);
+    } catch (BadObject e) {
+      throw new BadObject(
+          "%s. The authority cannot be restored from this edition of its directory without that part. Only if no server has a copy of the directory, move the objects %s* out of the backup. Then %s"
+              .formatted(e.getMessage(), edition.keyWithoutTime(), EARLIER_EDITION));
+    }
     return whole.toByteArray();
   }
 

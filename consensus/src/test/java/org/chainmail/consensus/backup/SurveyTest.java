@@ -2,6 +2,7 @@ package org.chainmail.consensus.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.chainmail.bucket.Bucket;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.backup.StoredBackup.Choice;
@@ -160,6 +162,45 @@ class SurveyTest {
     directory("ada", 20);
     assertThat(shared.step()).isFalse();
     assertThat(shared.flaw()).isEmpty();
+  }
+
+  @Test
+  void theAdviceForABadPartOfTheDirectoryLeadsToARestoreAndNamesItsCost() throws IOException {
+    Bucket bucket = archive.bucket();
+    Editions.ofMap(bucket).put(1, mapOf(1));
+    directory("ada, ben", 20);
+    directory("ada, ben", 21);
+    String part = bucket.list("directory/parts/").getFirst().key();
+    directory("ada", 10);
+    String editions = "directory/editions/" + (Long.MAX_VALUE - 8) + "-";
+    StoredBackup backup = new StoredBackup(bucket, Choice.NONE);
+
+    bucket.put(part, new byte[8]);
+    assertThatThrownBy(backup::directory)
+        .hasMessageNotContaining("does without")
+        .hasMessageContainingAll(part, "is damaged", editions, "revoke --repeated");
+    bucket.delete(part);
+    assertThatThrownBy(backup::directory)
+        .isInstanceOf(BadObject.class)
+        .hasMessageContainingAll(part, editions, "revoke --repeated");
+
+    for (Bucket.Item edition : bucket.list("directory/editions/")) {
+      if (edition.key().startsWith(editions)) {
+        bucket.delete(edition.key());
+      }
+    }
+    assertThat(backup.directory()).asString().isEqualTo("ada");
+  }
+
+  @Test
+  void theAdviceToDeleteAnEditionOfTheDirectoryNamesItsCost() throws IOException {
+    Editions.ofMap(archive.bucket()).put(1, mapOf(1));
+    directory("ada", 10);
+    String edition = "directory/editions/" + Names.of(8, 20);
+    archive.bucket().put(edition, new byte[] {1, 2, 3, 4, 5, 6, 7, 8});
+
+    assertThatThrownBy(new StoredBackup(archive.bucket(), Choice.NONE)::directory)
+        .hasMessageContainingAll(edition, "is damaged", "revoke --repeated");
   }
 
   @Test

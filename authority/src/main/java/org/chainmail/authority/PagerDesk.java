@@ -98,7 +98,7 @@ final class PagerDesk implements AutoCloseable {
       case OWN_SUMMONSES -> reply.setSummonses(waker.summoner().calling(asker));
       case DUTIES_OF ->
           reply.setDecreed(authority.directory().decrees().dutiesOf(request.getDutiesOf()));
-      case TIMETABLES -> reply.setTimetables(timekeeper.cover());
+      case TIMETABLES -> reply.setTimetables(timekeeper.cover(authority.nowMillis()));
       default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
     };
   }

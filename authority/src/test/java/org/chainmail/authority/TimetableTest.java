@@ -275,6 +275,34 @@ class TimetableTest {
   }
 
   @Test
+  void theTimeThatAStandInCoversIsNoGapUnlessTheyHaveNoDevice() throws Exception {
+    load(shift(-3, -1, "cy"), shift(2, 3, "bob"), shift(4, 5, "ann"));
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    assertThat(hospital.operator().timetables().getFirst().getShiftsList())
+        .containsExactly(shift(-3, 3, "").build(), shift(4, 5, "").build());
+
+    revokeDevicesOf(new UserId("cy"));
+    assertThat(hospital.operator().timetables().getFirst().getShiftsList())
+        .containsExactly(shift(2, 3, "").build(), shift(4, 5, "").build());
+  }
+
+  @Test
+  void aShiftWhoseStandInHasNoDeviceIsAGap() throws Exception {
+    load(shift(-1, 1, "ann"), shift(1, 2, "bob"), shift(3, 4, "cy"));
+    awaitHolder("ann");
+    hospital.authority.handOver(
+        Handover.Request.sign(ROLE, duty().head(), new UserId("cy"), Optional.empty(), cy));
+
+    revokeDevicesOf(new UserId("cy"));
+
+    awaitHolder("nobody");
+    assertThat(hospital.operator().timetables().getFirst().getShiftsList())
+        .containsExactly(shift(1, 2, "").build());
+  }
+
+  @Test
   void theDirectoryAloneBringsShiftsBackAndDoesNotGrowWithTheSameFile(@TempDir Path restored)
       throws Exception {
     load(shift(-1, 1, "ann"), shift(1, 2, "bob"));

@@ -151,22 +151,32 @@ public final class Timekeeper {
         .toList();
   }
 
-  /** With shifts that follow each other joined, and no names. */
-  public Timetables cover() {
+  /**
+   * With shifts that follow each other joined, and no names. Stand-ins take the present shift's
+   * place, and last until the next.
+   */
+  public Timetables cover(long nowMillis) {
     Timetables.Builder all = Timetables.newBuilder();
     for (Timetable table : byRole.values()) {
       Timetable.Builder joined = all.addRolesBuilder().setRole(table.getRole());
       Duty duty = directory.decrees().duty(new UserId(table.getRole())).orElse(null);
       Map<String, Boolean> able = new HashMap<>();
       RotaShift.Builder last = null;
-      for (RotaShift shift : table.getShiftsList()) {
+      for (int i = 0; i < table.getShiftsCount(); i++) {
+        RotaShift shift = table.getShifts(i);
+        boolean isLast = i + 1 == table.getShiftsCount();
+        long nextMillis = isLast ? Long.MAX_VALUE : table.getShifts(i + 1).getFromMs();
+        Optional<StandIns> standIns =
+            shift.getFromMs() <= nowMillis && nowMillis < nextMillis
+                ? standIns(new UserId(table.getRole()), table, nowMillis)
+                : Optional.empty();
         if (duty != null
-            && Stream.of(shift.getHolder(), shift.getBackup())
+            && inLine(standIns, shift.getHolder(), shift.getBackup())
                 .anyMatch(user -> able.computeIfAbsent(user, _ -> canHold(user, duty)))) {
           if (last == null || last.getToMs() < shift.getFromMs()) {
             last = joined.addShiftsBuilder().setFromMs(shift.getFromMs());
           }
-          last.setToMs(shift.getToMs());
+          last.setToMs(standIns.isPresent() && !isLast ? nextMillis : shift.getToMs());
         }
       }
       joined.setSinceMs(table.getShifts(0).getFromMs());
@@ -209,9 +219,7 @@ public final class Timekeeper {
       return Optional.empty();
     }
     List<UserId> able =
-        standIns(duty.role(), table, nowMillis)
-            .map(it -> it.people().stream().map(UserId::name))
-            .orElseGet(() -> Stream.of(spell.holder, spell.backup))
+        inLine(standIns(duty.role(), table, nowMillis), spell.holder, spell.backup)
             .filter(it -> canHold(it, duty))
             .map(UserId::new)
             .toList();
@@ -223,6 +231,12 @@ public final class Timekeeper {
     return Optional.of(
         Handover.Request.sign(
             duty.role(), duty.head(), holder.orElse(duty.role()), backup, signerFor(duty.role())));
+  }
+
+  private static Stream<String> inLine(Optional<StandIns> standIns, String holder, String backup) {
+    return standIns
+        .map(it -> it.people().stream().map(UserId::name))
+        .orElseGet(() -> Stream.of(holder, backup));
   }
 
   /** Those who take the place of a table's present shift, or gap. */

@@ -4,14 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.chainmail.authority.StaffList.Person;
 import org.chainmail.frames.directory.Names;
 
 /** The staff numbers in one list, and whether each picks out one person. */
 final class ListedNumbers {
-  private static final Pattern NINES = Pattern.compile("9{5,}");
-
   private final Map<String, Person> firstHolders = new HashMap<>();
 
   ListedNumbers(List<Person> people) {
@@ -22,7 +19,7 @@ final class ListedNumbers {
   Optional<Person> holderOf(String number) {
     String key = StaffNumbers.key(number);
     boolean isFiller =
-        NINES.matcher(key).matches() && !firstHolders.containsKey(key.substring(1) + "8");
+        StaffNumbers.beforeNines(number).filter(it -> !firstHolders.containsKey(it)).isPresent();
     return isFiller || StaffNumbers.isPlaceholder(number)
         ? Optional.empty()
         : Optional.ofNullable(firstHolders.get(key));

@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import com.google.common.base.Ascii;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -11,6 +12,8 @@ public final class StaffNumbers {
   /** A spreadsheet writes a long number so, without the digits that tell it from the next. */
   private static final Pattern ROUNDED = Pattern.compile("(?i)\\d([.,]\\d+)?e\\+\\d+");
 
+  private static final Pattern NINES = Pattern.compile("9{5,}");
+
   private final Map<String, String> byLogin = new ConcurrentHashMap<>();
 
   StaffNumbers() {}
@@ -19,6 +22,11 @@ public final class StaffNumbers {
   public static boolean isPlaceholder(String cell) {
     return cell.codePoints().noneMatch(it -> Character.digit(it, 10) > 0)
         || ROUNDED.matcher(cell).matches();
+  }
+
+  /** For a row of nines, the number before it. The nines are a filler unless someone has that. */
+  public static Optional<String> beforeNines(String number) {
+    return Optional.of(key(number)).filter(NINES.asMatchPredicate()).map(it -> it.substring(1) + "8");
   }
 
   public static boolean same(String one, String other) {

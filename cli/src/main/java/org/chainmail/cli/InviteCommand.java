@@ -104,8 +104,9 @@ final class InviteCommand extends AuthorityAction {
     boolean confirms = options.returning || options.renamed || options.renumbered;
     if (user != null && staff == null) {
       Order.Builder order = Order.newBuilder().setUser(user.name()).setName(name.strip());
+      boolean hasNumber = number != null && isReal(number.strip(), authority);
       if (number != null) {
-        if (!number.isBlank() && StaffNumbers.isPlaceholder(number) && !options.withoutNumbers) {
+        if (!number.isBlank() && !hasNumber && !options.withoutNumbers) {
           throw misuse(
               "'%s' is no staff number, so it cannot tell namesakes apart. Give one, or accept that with --without-numbers."
                   .formatted(number));
@@ -116,7 +117,7 @@ final class InviteCommand extends AuthorityAction {
           authority.draft(List.of(inviting(service ? order.setService(true) : order)));
       // The authority's own objection says more.
       if (!options.samePerson && draft.rulings().getFirst().getObjection().isEmpty()) {
-        requireNoNamesake(authority, user);
+        requireNoNamesake(authority, user, hasNumber);
       }
       return draft;
     }
@@ -141,10 +142,17 @@ final class InviteCommand extends AuthorityAction {
     return draft;
   }
 
-  private void requireNoNamesake(AuthorityClient authority, UserId login) throws IOException {
+  private static boolean isReal(String number, AuthorityClient authority) throws IOException {
+    String before = StaffNumbers.beforeNines(number).orElse(null);
+    return before == null
+        ? !StaffNumbers.isPlaceholder(number)
+        : authority.people().stream().anyMatch(it -> StaffNumbers.same(it.getStaffNumber(), before));
+  }
+
+  private void requireNoNamesake(AuthorityClient authority, UserId login, boolean hasNumber) throws IOException {
     PersonRecord known = authority.person(login).orElse(null);
     if (known == null
-        || !Namesakes.couldTake(known, number != null && !StaffNumbers.isPlaceholder(number))) {
+        || !Namesakes.couldTake(known, hasNumber)) {
       return;
     }
     if (confirmsAChangeTo(known)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -270,6 +271,18 @@ class ListSlipsTest extends OperatorTest {
     assertThat(operate(Exit.USAGE, "invite", "jsmith", "--staff-number", "N/A")).contains("N/A");
 
     operate(Exit.DONE, "sync", staffList(HEADINGS, "a,Ada,99998", "a2,Ada,99998", "b,Ben,99999"));
+  }
+
+  @Test
+  void aRowOfNinesIsNoStaffNumberForOnePersonEither() {
+    String[] smith = {"invite", "jsmith", "--name", "John Smith", "--staff-number", "99999"};
+    String[] accepted = ObjectArrays.concat(smith, "--without-numbers");
+    assertThat(operate(Exit.USAGE, smith)).contains("'99999' is no staff number");
+    operate(Exit.DONE, accepted);
+    assertThat(operate(Exit.ERROR, accepted)).contains("already the login", "--same-person");
+
+    operate(Exit.DONE, "invite", "ada", "--staff-number", "999998");
+    operate(Exit.DONE, "invite", "ben", "--staff-number", "999999");
   }
 
   @Test

@@ -26,7 +26,9 @@ public final class StaffNumbers {
 
   /** For a row of nines, the number before it. The nines are a filler unless someone has that. */
   public static Optional<String> beforeNines(String number) {
-    return Optional.of(key(number)).filter(NINES.asMatchPredicate()).map(it -> it.substring(1) + "8");
+    return Optional.of(key(number))
+        .filter(NINES.asMatchPredicate())
+        .map(it -> it.substring(1) + "8");
   }
 
   public static boolean same(String one, String other) {

@@ -146,13 +146,14 @@ final class InviteCommand extends AuthorityAction {
     String before = StaffNumbers.beforeNines(number).orElse(null);
     return before == null
         ? !StaffNumbers.isPlaceholder(number)
-        : authority.people().stream().anyMatch(it -> StaffNumbers.same(it.getStaffNumber(), before));
+        : authority.people().stream()
+            .anyMatch(it -> StaffNumbers.same(it.getStaffNumber(), before));
   }
 
-  private void requireNoNamesake(AuthorityClient authority, UserId login, boolean hasNumber) throws IOException {
+  private void requireNoNamesake(AuthorityClient authority, UserId login, boolean hasNumber)
+      throws IOException {
     PersonRecord known = authority.person(login).orElse(null);
-    if (known == null
-        || !Namesakes.couldTake(known, hasNumber)) {
+    if (known == null || !Namesakes.couldTake(known, hasNumber)) {
       return;
     }
     if (confirmsAChangeTo(known)) {

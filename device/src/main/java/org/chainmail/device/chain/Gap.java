@@ -52,6 +52,9 @@ public final class Gap {
   private int pageEntries = PAGE_ENTRIES;
   private boolean joinAbandoned;
 
+  /** How many of the failures were a join's. It gives up after a few, in favour of reads. */
+  private int joinFailures;
+
   /** Whether asking has failed again and again, and also since somebody last asked afresh. */
   private boolean stuck;
 
@@ -127,6 +130,11 @@ public final class Gap {
   /** Whether there is, and little has gone wrong in asking. */
   public boolean isClosing() {
     return isOpen() && !stuck;
+  }
+
+  /** As {@link #isClosing}, but a join that fails says nothing of whether entries can be read. */
+  public boolean mayYetClose() {
+    return isClosing() || (isOpen() && failures.failures() - joinFailures < FAILURES_PER_NODE);
   }
 
   /** Whether this connection has told the device what it missed. */
@@ -233,6 +241,11 @@ public final class Gap {
     hinted = failures.failures() >= FAILURES_PER_HINT ? head : hinted;
   }
 
+  public void onJoinFailed() {
+    joinFailures++;
+    fail();
+  }
+
   /** A read, a scout or a join got nowhere. */
   public void fail() {
     failures.fail();
@@ -258,6 +271,7 @@ public final class Gap {
 
   public void forgetFailures() {
     stuck = false;
+    joinFailures = 0;
     failures.reset();
   }
 }

@@ -452,7 +452,7 @@ public final class ActiveConversation
   /** Whether the relay may yet supply more of its entries or its roster. */
   boolean isFetching() {
     return !gap.isSynced()
-        || gap.isClosing()
+        || gap.mayYetClose()
         || (RosterCheck.isNeeded(state)
             && (rosterCheck == null || !rosterCheck.hasRunOutOfLinks()));
   }

@@ -145,7 +145,7 @@ public final class Join {
   }
 
   private void startOver() {
-    gap.fail();
+    gap.onJoinFailed();
     aimAt(checkpoint);
     if (++failures == MOST_FAILURES || isHeadLost()) {
       gap.abandonJoin();

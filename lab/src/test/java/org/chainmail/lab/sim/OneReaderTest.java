@@ -20,6 +20,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
+import org.chainmail.wire.relay.Failure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -86,6 +87,34 @@ class OneReaderTest {
     assertThat(heard).isEqualTo(said);
     assertThat(followed).isEqualTo(said);
     assertThat(begunAt).containsExactly(it.ward);
+  }
+
+  @Test
+  void checkpointsThatCannotBeHadMakeNoGapOfAPartThatCanBeRead() {
+    RestorableWard it = new RestorableWard(1);
+    SimulatedWard.switchOff(it.doctor, it.nurse);
+    int old = 2 * Limits.CHECKPOINT_INTERVAL + 100;
+    List<String> said = IntStream.rangeClosed(0, old).mapToObj(n -> "order " + n).toList();
+    sayAll(it, said.subList(0, old));
+    it.restoreNewestPart();
+    sayAll(it, said.subList(old, old + 1));
+    SimulatedDevice tablet = it.enrol("nurse");
+    SimulatedWard.switchOff(tablet);
+    Failure denial = Failure.newBuilder().setReason(Failure.Reason.NOT_FOUND).build();
+    tablet.setLie(
+        ServerRole.RELAY,
+        frame ->
+            List.of(
+                Lie.parse(frame).hasCheckpoint()
+                    ? Lie.parse(frame).toBuilder().setFailure(denial).build().toByteArray()
+                    : frame));
+    tablet.lieOnSparesToo();
+
+    startReading(tablet, it.ward);
+    it.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(heard).filteredOn(each -> each.startsWith("gap")).isEmpty();
+    assertThat(heard).isEqualTo(said);
   }
 
   private static void sayAll(RestorableWard it, List<String> words) {

@@ -6,11 +6,11 @@
 
 **Cause.** [The earlier fix](bug-stale-pledge-closed-a-shard.md) asked only whether B itself still shunned A. That says nothing of what C did with A.
 
-**Fix.** Each voter that has restarted must also have pledged to shun the silent ones, both by its own disk and by B's (`Readmission`).
+**Fix.** Every voter that answers must say that it shuns the silent ones, and B must hold that pledge from each that has restarted (`Readmission`).
 
-**A wrong first guess** went by B's disk alone. That passed the case with three. With five, the others can take their pledges back while B is down, and the check's script still failed.
+**A wrong first guess** went by B's disk alone. That passed the case with three. With five, the others can take their pledges back while B is down, and the check's script still failed. **The second** asked nothing of voters that had run on. A second check by a model closed the shard by pausing them where the first had killed them.
 
-**Not chosen.** To ask it of voters that have run on too: their logs hold all that they promised, and one that is ahead of B could never have its pledge held there, so nobody would close a shard that was resumed.
+**Not chosen.** To have B hold the pledges of voters that have run on too: their logs hold all that they promised, and one that is ahead of B could never have its pledge held there, so nobody would close a shard that was resumed.
 
 **Tests.** `RolledBackTest.norDoesAPledgeThatStandsIfItsHolderWentOnWithTheSilentReplica` and `FiveReplicasRollbackTest.pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing`, each seen to fail first.
 

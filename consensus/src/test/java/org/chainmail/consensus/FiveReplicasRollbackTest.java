@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.ReplicaStatus;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old disks in the cases that three replicas cannot show. */
 class FiveReplicasRollbackTest {
@@ -49,8 +52,9 @@ class FiveReplicasRollbackTest {
     cluster.close();
   }
 
-  @Test
-  void pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing() throws IOException {
+  @ParameterizedTest(name = "those that lag are only cut off: {0}")
+  @ValueSource(booleans = {false, true})
+  void pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing(boolean runOn) throws IOException {
     List<TestNode> intact = cluster.nodes.subList(0, 2);
     List<TestNode> rest = cluster.nodes.subList(2, 5);
     TestNode holder = rest.get(0);
@@ -58,13 +62,15 @@ class FiveReplicasRollbackTest {
     TestNode old = rest.get(2);
     intact.forEach(cluster::isolate);
     await().until(() -> rest.stream().allMatch(it -> holdsPledgesToShunTwo(it, rest)));
-    holder.crash();
-    cluster.heal();
+    Path copy = copyAsItRuns(old);
+    Consumer<TestNode> takeAway = runOn ? cluster::isolate : TestNode::crash;
+    takeAway.accept(holder);
+    for (TestNode one : intact) {
+      cluster.without(holder, one).forEach(other -> cluster.mend(one, other));
+    }
     await().until(() -> !shunsAnyOf(lagging, intact) && !shunsAnyOf(old, intact));
     cluster.commit(0, "obs done", cluster.without(holder));
-    lagging.crash();
-    // It could not restart now, so it is copied as it runs, when a file may be replaced meanwhile.
-    Path copy = await().ignoreExceptions().until(old::copyDisk, Files::exists);
+    takeAway.accept(lagging);
     List<TestNode> majority = cluster.without(holder, lagging);
     cluster.commit(0, "stop dose", majority);
     long saved =
@@ -73,7 +79,8 @@ class FiveReplicasRollbackTest {
 
     majority.forEach(TestNode::crash);
     old.restoreDisk(copy);
-    rest.forEach(TestNode::start);
+    cluster.heal();
+    (runOn ? List.of(old) : rest).forEach(TestNode::start);
     await()
         .during(LONGER_THAN_A_FOLLOWER_WAITS)
         .until(() -> old.state(0) == ReplicaStatus.State.UNCONFIRMED);
@@ -81,6 +88,11 @@ class FiveReplicasRollbackTest {
 
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
     cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "obs done", "stop dose"));
+  }
+
+  /** A file may be replaced meanwhile. */
+  private static Path copyAsItRuns(TestNode node) {
+    return await().ignoreExceptions().until(node::copyDisk, Files::exists);
   }
 
   private static boolean shunsAnyOf(TestNode node, List<TestNode> others) {

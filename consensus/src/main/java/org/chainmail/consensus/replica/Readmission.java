@@ -308,9 +308,11 @@ final class Readmission {
     Set<String> shunnedByAll = new HashSet<>(context.shunned());
     replies.forEach(
         (node, reply) -> {
-          if (placement.getVotersList().contains(node) && !reply.getServing()) {
+          if (placement.getVotersList().contains(node)) {
             shunnedByAll.retainAll(reply.getPledgingList());
-            shunnedByAll.retainAll(pledges.heldFor(node));
+            if (!reply.getServing()) {
+              shunnedByAll.retainAll(pledges.heldFor(node));
+            }
           }
         });
     return placement.getVotersList().stream()

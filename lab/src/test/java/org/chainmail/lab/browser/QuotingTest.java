@@ -107,6 +107,7 @@ class QuotingTest extends WardTest {
 
     assertThat(tab.saved("Before")).isVisible();
     assertThat(tab.find(".message:has(.undrawable) .acknowledgements button")).isEnabled();
+    tab.page().unrouteAll(); // A handler that ran while the tab closes could no longer fetch.
   }
 
   @Test

@@ -28,6 +28,7 @@ class SpareKeyScreensTest extends WardTest {
         once(Hospital.class, Hospital::new).invite(nadia.device().user(), "Nadia Karim"));
 
     assertThat(tab.find("dialog")).containsText("Your phrase is now a spare key");
+    tab.page().unrouteAll(); // A handler that ran while the tab closes could no longer fetch.
     nadia.device().recover(RecoveryPhrase.parse(phrase).key()).join();
   }
 

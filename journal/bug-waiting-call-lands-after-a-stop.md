@@ -13,4 +13,4 @@ A `teamcall`, or a `send` to a role, that waited out a stall of 7 s to look the 
 
 **Tests.** `OvertakenIT` failed first, for `send` and for `teamcall`. `HeldUpIT` has the pipe's case, in place of a known issue's script, and `PagerTest` has later words that are still in the outbox. None forces the race.
 
-**Cost.** A `send` that has waited half a second reads the last 1,024 entries, and waits for later words in the outbox. If they are pending for longer than `--wait`, it fails and sends nothing. A team call's two minutes now include its wait.
+**Cost.** A `send` that has waited half a second reads the last 1,024 entries, and waits for later words in the outbox. If they are pending for longer than `--wait`, one with a file fails and sends nothing, and [any other goes unmarked](bug-overtaken-send-was-dropped-in-an-outage.md). A team call's two minutes now include its wait.

@@ -54,7 +54,8 @@ class FiveReplicasRollbackTest {
 
   @ParameterizedTest(name = "those that lag are only cut off: {0}")
   @ValueSource(booleans = {false, true})
-  void pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing(boolean runOn) throws IOException {
+  void pledgesThatWereTakenBackWhileTheirHolderWasDownCloseNothing(boolean runOn)
+      throws IOException {
     List<TestNode> intact = cluster.nodes.subList(0, 2);
     List<TestNode> rest = cluster.nodes.subList(2, 5);
     TestNode holder = rest.get(0);

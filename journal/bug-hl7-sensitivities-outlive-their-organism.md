@@ -8,6 +8,6 @@
 
 **Cost.** A culture and its sensitivities are read together whenever either comes. Sensitivities that are sent again with the correction are in doubt for a moment before they are replaced. A name that is only made more exact raises the doubt too.
 
-**Left.** Sensitivities that share no number with their culture and have no OBR-29, since nothing says which culture is theirs (`sensitivities-outlive-their-organism.py`).
+**Left.** Sensitivities that share no number with their culture and have no OBR-29, since nothing says which culture is theirs (`sensitivities-outlive-their-organism.py`). Also [those that 0.5.0 posted](bug-hl7-old-sensitivities-outlive-their-organism.md).
 
 **Test.** `SensitivitiesTest`, which failed first.

@@ -88,3 +88,10 @@ The README's ward that splits after a restore had only tests that ask for the wa
 `Hl7UpgradeIT` now dates its correction in 2999, and asserts the same. It asks less, and the old test was wrong. Its correction was dated before 0.5.0 posted the results, and 0.5.0 kept no report's time, so nothing showed which was the newer.
 It asked for a strike-out that could as well have removed the newer value. The old case is not lost: `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` asks that both values stand in doubt, though only on a note that imitates 0.5.0's.
 The new date passes because a laboratory's clock is believed however far ahead it is, which is a known issue (`older-correction-strikes-a-newer.py`). Whoever fixes that must date this correction by the real clock, once the old listener has stopped.
+
+## A second correction of what 0.5.0 posted
+
+**Checked by** a model that had not made [the change](bug-hl7-clock-ahead-strikes-a-newer.md).
+
+One case of `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` wanted a correction of 0.5.0 struck out by one with a later date. It now wants both in doubt.
+The change is justified: the two dates are by different clocks, so the strike-out could as well have removed the newer value. The rule was wider than that reason, and [has been narrowed](bug-hl7-old-result-outlives-its-withdrawal.md).

@@ -114,14 +114,14 @@ final class Delivery {
   private Standing weigh(List<Report> reports) throws Rejection, InterruptedException {
     Set<Post> unknown = new LinkedHashSet<>(overtaken.values());
     try {
-      unknown.addAll(forgotten.near(received));
+      unknown.addAll(forgotten.near(received.facts().order(), received.text()));
     } catch (Rejection _) {
       knowsEveryWard = false;
     }
     if (unknown.isEmpty() && boards.values().stream().allMatch(it -> it.obstacle.isEmpty())) {
       takeBackWhatWasNotMeant(reports);
     }
-    Standing standing = new Standing(reports, words, struck);
+    Standing standing = standingOf(reports);
     if (unknown.isEmpty() || wasPostedBefore(standing)) {
       return standing;
     }
@@ -131,7 +131,7 @@ final class Delivery {
         board.shown.removeAll(overtaken.keySet());
         board.shown.forEach(it -> takeWordsOf(it, words));
       }
-      standing = new Standing(reports, words, struck);
+      standing = standingOf(reports);
     }
     for (Post post : unknown) {
       for (Report report : reports) {
@@ -144,9 +144,49 @@ final class Delivery {
     return standing;
   }
 
-  /** A late report can show that a correction need not have meant what it has struck out. */
+  private Standing standingOf(List<Report> reports) throws InterruptedException {
+    Standing standing = new Standing(reports, words, struck);
+    for (Report report : reports) {
+      if (keepsItsDoubt(report)) {
+        standing.putInDoubt(report);
+      }
+    }
+    return standing;
+  }
+
+  /** A culture's report does not settle what a forgotten post says of its sensitivities. */
+  private boolean keepsItsDoubt(Report report) throws InterruptedException {
+    Order order = report.facts().order();
+    if (order.with(arriving.facts().order()) != Names.Agreement.DIFFERENT
+        || boards.values().stream()
+            .flatMap(it -> it.shown.stream())
+            .filter(it -> it.text().contains(Draft.IN_DOUBT))
+            .flatMap(it -> it.version().results().stream())
+            .noneMatch(it -> it.report().equals(report.id()))) {
+      return false;
+    }
+    String heading =
+        words.getOrDefault(new Piece(report.id(), Piece.PATIENT), "")
+            + "\n"
+            + words.getOrDefault(new Piece(report.id(), Piece.TITLE), "");
+    try {
+      return forgotten.near(order, heading).stream()
+          .anyMatch(it -> ForgottenPosts.conflicts(it, report, words));
+    } catch (Rejection _) {
+      return true;
+    }
+  }
+
+  /**
+   * A late report can show that a correction need not have meant what it has struck out. What may
+   * have been withdrawn or deleted never comes back.
+   */
   private void takeBackWhatWasNotMeant(List<Report> reports) {
     if (struck.isEmpty()
+        || reports.stream()
+            .flatMap(it -> it.facts().results().stream())
+            .anyMatch(it -> it.effect() == Result.Effect.VOIDS)
+        || words.values().stream().anyMatch(ResultReader::isEmpty)
         || reports.stream().allMatch(it -> Report.OLDEST_FIRST.compare(it, arriving) <= 0)) {
       return;
     }

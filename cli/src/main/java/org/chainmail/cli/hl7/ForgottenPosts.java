@@ -80,12 +80,11 @@ public final class ForgottenPosts {
     return !Ledger.hasNoted(chat, post.send());
   }
 
-  /** Those that stand, and may be of that report's order. */
-  List<Post> near(Received report) throws Rejection, InterruptedException {
-    Order order = report.facts().order();
+  /** Those that stand, and may be of the order that has that text. */
+  List<Post> near(Order order, String text) throws Rejection, InterruptedException {
     List<Post> found = new ArrayList<>();
     for (Place place :
-        Stream.concat(order.keys().stream(), Heading.of(report.text()).keys().stream())
+        Stream.concat(order.keys().stream(), Heading.of(text).keys().stream())
             .flatMap(key -> filedUnder(key).stream())
             .distinct()
             .toList()) {

@@ -119,8 +119,16 @@ record Order(
   }
 
   boolean hasAnotherSpecimenThan(Order other) {
-    return Streams.zip(sample.stream(), other.sample.stream(), Names::with)
-        .anyMatch(DIFFERENT::equals);
+    return Streams.zip(
+            sample.stream(),
+            other.sample.stream(),
+            (own, others) -> own.with(others) == DIFFERENT && !isOfTheLink(own))
+        .anyMatch(it -> it);
+  }
+
+  private static boolean isOfTheLink(Names trait) {
+    return Stream.of(PARENTS_CODE, PARENTS_GROUP, PARENTS_FILLER, PARENTS_PLACER)
+        .anyMatch(it -> !trait.from(it).isEmpty());
   }
 
   List<Long> patientKeys() {

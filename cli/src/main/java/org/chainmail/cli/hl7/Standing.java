@@ -486,7 +486,16 @@ final class Standing {
         && ((reported > 0 && reported < old.report.facts().sentMillis())
             || (entry.result.stage().compareTo(old.result.stage()) <= 0
                 && values.containsKey(old.piece)
-                && !repeats(entry, old)));
+                && !repeats(entry, old)
+                && !plainlyFollows(entry, old)));
+  }
+
+  /** It withdraws that very value, or the old one was preliminary and had none. */
+  private boolean plainlyFollows(Entry entry, Entry old) {
+    String before = values.getOrDefault(old.piece, "");
+    return (entry.result.effect() == Effect.VOIDS
+            && values.getOrDefault(entry.piece, "").endsWith(", " + before))
+        || (old.result.stage() == Stage.PRELIMINARY && ResultReader.isEmpty(before));
   }
 
   /** The one of its twins that has the earlier one's place. */
@@ -509,9 +518,9 @@ final class Standing {
     if (value.isEmpty() || before.isEmpty() || later.result.effect() == Effect.VOIDS) {
       return false;
     }
-    if (ResultReader.saysPending(value, later.result.subject())) {
-      return earlier.result.stage() != Stage.AWAITED
-          && !ResultReader.isEmpty(before)
+    if (ResultReader.saysPending(value, later.result.subject())
+        && earlier.result.stage() != Stage.AWAITED) {
+      return !ResultReader.isEmpty(before)
           && !ResultReader.saysPending(before, earlier.result.subject());
     }
     boolean deletes =

@@ -384,6 +384,24 @@ class DoubtByDefaultTest extends Laboratory {
   }
 
   @Test
+  void aPendingWordLeavesANumberThatCameAsAwaited() throws Exception {
+    post(report(1, "P", "K||6.9||||||I"), report(2, "P", "K||Pending||||||P"));
+
+    assertThat(standing()).containsPattern("K: 6.9.*" + DOUBT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"112, W", "112, D", "\"\", C"})
+  void aLateReportBringsBackNothingThatWasWithdrawn(String value, String status) throws Exception {
+    post(
+        report(1, "F", "NA||112|||LL|||F|||202701080700"),
+        report(3, "C", "NA||" + value + "||||||" + status),
+        report(2, "F", "NA||140||||||F|||202701080850"));
+
+    assertThat(standing()).doesNotContain("112 LL");
+  }
+
+  @Test
   void wordsThatMayBeForEitherOfTwoSamplesLeaveBothInDoubt() throws Exception {
     post(
         report(1, "F", "K||6.9||||||F|||202701080700", "K||Clotted||||||F|||202701080800"),

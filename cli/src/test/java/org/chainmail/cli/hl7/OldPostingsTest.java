@@ -93,6 +93,24 @@ class OldPostingsTest extends Laboratory {
   }
 
   @Test
+  void anOldCorrectionIsWithdrawnByItsValue() throws Exception {
+    postAsOfOld("CORRECTED · ", "6.9");
+
+    post(report(3, "C", "G||6.9||||||W"));
+
+    assertThat(standing()).contains("WITHDRAWN, G: 6.9").doesNotContain("\nG: 6.9", DOUBT);
+  }
+
+  @Test
+  void anOldPreliminaryLineWithNoValueGivesWayToAValue() throws Exception {
+    postAsOfOld("PRELIMINARY · ", "no value preliminary");
+
+    post(report(3, "P", "G||6.9||||||P"));
+
+    assertThat(standing()).contains("G: 6.9").doesNotContain("no value", DOUBT);
+  }
+
+  @Test
   void anOldCorrectionGivesWayToItsOwnValue() throws Exception {
     postAsOfOld("CORRECTED · ", "4.7");
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sensitivities are an order of their own, and hold only while their organism does. */
 class SensitivitiesTest extends Laboratory {
@@ -98,6 +101,36 @@ class SensitivitiesTest extends Laboratory {
 
       assertThat(standing().contains("GEN: S" + DOUBT)).isEqualTo(name.equals("Klebsiella"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theirCulturesReportLeavesTheDoubtFromAForgottenPost(boolean isSentAgain) throws Exception {
+    String last = culture(5, "F", "E. coli");
+    post(culture(1, "P", "E. coli"));
+    Map<String, byte[]> copy = Map.copyOf(chat.notes);
+    post(headOf(4) + child("|S1 ^A1", 1, "E. coli", "AMX||R||||||C"));
+    if (isSentAgain) {
+      post(last);
+    }
+    chat.notes.clear();
+    chat.notes.putAll(copy);
+    chat.mayRepeat = true;
+    post(headOf(2) + child("|S1 ^A1", 1, "E. coli", "AMX||S"));
+    assertThat(standing()).contains("AMX: S" + DOUBT);
+
+    post(last);
+
+    assertThat(standing()).contains("AMX: S" + DOUBT, "AMX: R").containsOnlyOnce("ORG: E. coli");
+  }
+
+  @Test
+  void anotherPlacersNumberForTheirParentDoesNotMakeThemAnotherSpecimen() throws Exception {
+    post(
+        headOf(1) + child("P9| P1^A1", 1, "E. coli", "AMX||S"),
+        headOf(2) + child("P9| P2^A1", 1, "E. coli", "AMX||R||||||C"));
+
+    assertThat(standing()).contains("AMX: R").doesNotContain("AMX: S");
   }
 
   private String culture(int minute, String status, String organism) {

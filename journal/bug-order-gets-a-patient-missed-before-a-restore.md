@@ -8,6 +8,6 @@
 
 **Fix.** With the flag, those messages can show that the author knew another patient, but not that she knows the present one.
 
-**Cost.** An author who did see that message, and missed another, is refused too, unless her read mark has the tag. That included `pipe` [for a time](bug-pipe-refused-after-a-restore.md). It lasts until she names the patient, or a colleague does after the restore.
+**Cost.** An author who did see that message, and missed another, is refused too, unless her read mark has the tag. That includes `pipe`. It lasts until she names the patient, or a colleague does after the restore.
 
 **Test.** `VersionsTest.norOneWhomOnlyAMessageThatItMayHaveMissed…`, which failed first.

@@ -1,4 +1,4 @@
-# A pipe's first tag got a false error on a device that was behind
+# A pipe's first tag gets a false error on a device that was behind
 
 **Found by** an independent check by a model, on real processes. It came with [an earlier fix](bug-waiting-tag-overwrote-a-later-one.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The title was taken from the store as the line was read, before the device had caught up.
 
-**Fix.** The error also needs a change of title that came after the line, which `LaterChanges` tells [as it does for members](bug-waiting-members-undid-a-later-change.md), with the same limits.
+**Not fixed.** Asking the relay which changes came after the line was tried, [as for members](bug-waiting-members-undid-a-later-change.md). It let a tag [overwrite a later one after an outage](bug-tag-read-in-an-outage-overwrote-a-later-one.md), and was undone.
 
-**Tests.** `HeldUpIT.aTagReplacesOneThatWasMadeWhileItsDeviceWasOff`. `aTagDoesNotOverwriteOneThatAColleagueMadeMeanwhile` checks that the true error stays.
+**Way out.** Ask for the `status` first, or tag again.
+
+**Test.** `known-issues/tag-is-refused-on-a-device-that-was-behind.py`.

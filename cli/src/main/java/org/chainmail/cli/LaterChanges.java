@@ -23,7 +23,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
 
-/** The changes of members and title that others made while a pipe's request waited its turn. */
+/** The changes of members that others made while a pipe's request waited its turn. */
 final class LaterChanges {
   /**
    * Where a ward stood as a request came. Changes have no dates, and the device may have been

@@ -77,16 +77,18 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     if (!(step.control() instanceof Control.Members made)) {
       return false;
     }
+    // A removal must not be lost for the sake of an addition beside it.
+    List<UserId> checked = removed.isEmpty() ? added : List.of();
     for (Control.Seat seat : made.added()) {
       // An admin must not put off their removal by seating themselves again and again.
       boolean isWanted = step.admitted().contains(seat.user()) || step.sender().equals(author);
       boolean hasOtherRights = admin != null && admin != seat.admin();
       if ((isWanted && removed.contains(seat.user()))
-          || (hasOtherRights && added.contains(seat.user()))) {
+          || (hasOtherRights && checked.contains(seat.user()))) {
         return true;
       }
     }
-    return made.removed().stream().anyMatch(added::contains);
+    return made.removed().stream().anyMatch(checked::contains);
   }
 
   /** After a restore the change lands in the newest part, whichever was named. */

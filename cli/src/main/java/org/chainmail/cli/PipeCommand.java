@@ -341,13 +341,11 @@ final class PipeCommand extends DeviceAction {
   private Send tag(Device device, Serving serving, PipeRequest request, PipeInput.Line line)
       throws InterruptedException, ExecutionException {
     Conversation newest = newestPart(device, serving.addresses.existing(request));
-    serving.sights.requireNoTagSince(
-        newest, line.then(), line.came(), laterChanges(device, serving, request, line));
+    serving.sights.requireNoTagSince(newest, line.then(), line.came());
     Optional<Patient> wanted = request.about();
     SendId id = Messages.idOf(request.id());
     serving.unsavedTags.onTagging(newest, wanted, id);
     Send change = newest.tag(wanted, id);
-    serving.laterChanges.onQueued(change);
     serving.sights.onTagged(newest, wanted);
     return change;
   }

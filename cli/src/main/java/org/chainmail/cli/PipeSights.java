@@ -13,8 +13,6 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Sight;
-import org.chainmail.device.roster.RosterStep;
-import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
@@ -106,19 +104,19 @@ final class PipeSights {
       return AsItCame.NOTHING;
     }
     Conversation named = device.conversation(ConversationId.parse(request.conversation()));
+    if ("members".equals(request.op())) {
+      return new AsItCame(null, null, false, LaterChanges.start(device, named), 0);
+    }
     String title =
         DeviceAction.stored(named).isPresent()
             ? titleAsMeant(Successors.onFrom(device, named).getLast())
             : null;
-    return new AsItCame(null, title, false, LaterChanges.start(device, named), 0);
+    return new AsItCame(null, title, false);
   }
 
   /** At a tag's turn. It must not overwrite one that its author cannot have known of. */
-  void requireNoTagSince(
-      Conversation newest, AsItCame then, RequestTime came, List<RosterStep> later) {
-    if (then.title == null
-        || then.title.isEmpty()
-        || later.stream().noneMatch(it -> it.control() instanceof Control.Rename)) {
+  void requireNoTagSince(Conversation newest, AsItCame then, RequestTime came) {
+    if (then.title == null || then.title.isEmpty()) {
       return;
     }
     Optional<Patient> known =
@@ -206,8 +204,7 @@ final class PipeSights {
     Sight sight = sight(parts, newest, request);
     Long seen = parts.size() == 1 && newest.equals(parts.getLast()) ? request.seen() : null;
     return new Known(
-        goesByTitle(request) ? shown(newest).aboutThePatientSeen(seen, sight, newest) : newest,
-        sight);
+        goesByTitle(request) ? shown(newest).aboutThePatientSeen(seen, newest) : newest, sight);
   }
 
   static boolean goesByTitle(PipeRequest request) {

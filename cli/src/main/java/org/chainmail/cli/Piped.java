@@ -102,9 +102,9 @@ final class Piped {
     return printed.sight(lastWithoutNews(seen, shown()));
   }
 
-  Conversation aboutThePatientSeen(@Nullable Long seen, Sight sight, Conversation handle)
+  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle)
       throws InterruptedException, ExecutionException {
-    return printed.aboutTheKnownPatient(seen, sight.missedBeforeRestore(), handle);
+    return printed.aboutTheKnownPatient(seen, handle);
   }
 
   private long shown() {

@@ -77,10 +77,8 @@ final class Printed {
    * not been told of the present patient.
    *
    * @param seen how far a program says that it has read in this part
-   * @param missedBeforeRestore as the send declares
    */
-  Conversation aboutTheKnownPatient(
-      @Nullable Long seen, boolean missedBeforeRestore, Conversation handle)
+  Conversation aboutTheKnownPatient(@Nullable Long seen, Conversation handle)
       throws InterruptedException, ExecutionException {
     Optional<Patient> now =
         DeviceAction.stored(conversation).map(Summary::title).flatMap(Patient::inTitle);
@@ -98,14 +96,11 @@ final class Printed {
           conversation.id(), (_, it) -> it.through(seen).plus(Spans.of(seen, seen)));
       given.computeIfPresent(conversation.id(), (_, it) -> it.through(seen));
     }
-    // The device cannot tell what was missed, so it would doubt a patient who is known here.
-    boolean vouches =
-        missedBeforeRestore && Patient.inTitle(titleAsMeant(device, conversation)).equals(now);
     return conversation
         .titleKnownFrom(read, given)
         .join()
         .map(title -> new Condition.About(Patient.inTitle(title)))
-        .filter(then -> vouches || !then.patient().equals(now))
+        .filter(then -> !then.patient().equals(now))
         .map(handle::requiring)
         .orElse(handle);
   }

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
@@ -34,13 +33,31 @@ final class UnsavedTags {
   void onTagging(Conversation part, Optional<Patient> wanted, @Nullable SendId id) {
     Conversation newest = Successors.onFrom(device, part).getLast();
     List<Patient> replaced =
-        DeviceAction.stored(newest).map(Summary::title).stream()
-            .flatMap(title -> Stream.of(title, Printed.titleAsMeant(device, newest)))
+        titlesReplaced(newest, wanted, id).stream()
             .flatMap(title -> Patient.inTitle(title).stream())
             .filter(it -> !Optional.of(it).equals(wanted))
             .toList();
     Successors.partsOf(device, part).forEach(it -> attempts.remove(it.id()));
     attempts.put(newest.id(), new Attempt(wanted, replaced, id));
+  }
+
+  /** A repeat was meant for the title of its first time, and the ward may have moved on. */
+  private List<String> titlesReplaced(
+      Conversation newest, Optional<Patient> wanted, @Nullable SendId id) {
+    return firstTitle(id, wanted)
+        .map(title -> List.of(title))
+        .or(
+            () ->
+                DeviceAction.stored(newest)
+                    .map(Summary::title)
+                    .map(title -> List.of(title, Printed.titleAsMeant(device, newest))))
+        .orElse(List.of());
+  }
+
+  private Optional<String> firstTitle(@Nullable SendId id, Optional<Patient> wanted) {
+    return id == null
+        ? Optional.empty()
+        : device.thread().call(core -> core.titleReplacedBy(id, wanted)).join();
   }
 
   /** For any line that got an error, however broken it is. */
@@ -50,9 +67,19 @@ final class UnsavedTags {
       return;
     }
     try {
-      onTagging(device.conversation(ConversationId.parse(named)), wantedIn(line), null);
+      Optional<Patient> wanted = wantedIn(line);
+      onTagging(device.conversation(ConversationId.parse(named)), wanted, repeatIn(line, wanted));
     } catch (RuntimeException _) {
       // It names no conversation, or the device has stopped.
+    }
+  }
+
+  private @Nullable SendId repeatIn(String line, Optional<Patient> wanted) {
+    try {
+      SendId id = Messages.idOf(PipeRequest.parse(line).id());
+      return firstTitle(id, wanted).isPresent() ? id : null;
+    } catch (RuntimeException _) {
+      return null;
     }
   }
 

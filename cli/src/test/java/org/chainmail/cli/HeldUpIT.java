@@ -219,6 +219,17 @@ class HeldUpIT extends SharedWard {
   }
 
   @Test
+  void aRemovalIsNotRefusedForTheAdditionBesideIt() throws Exception {
+    ward.as("ada", "add", chat, "cy", "dan").succeeds();
+    holdUp(request("members", "swap", "'remove':['cy'],'add':['dan']"));
+    ward.as("ada", "remove", chat, "dan").succeeds();
+    release();
+
+    assertThat(outcomeOf("swap")).isEqualTo("saved");
+    assertThat(members()).doesNotContain("cy");
+  }
+
+  @Test
   void changesThatWaitTogetherAreAllSaved() throws Exception {
     holdUp(
         request("members", "in", "'add':['cy','dan']"),
@@ -301,21 +312,6 @@ class HeldUpIT extends SharedWard {
     pipe.input(List.of(request("send", "order", "'text':'give'")));
 
     assertThat(asRead("order").path("patient").asText()).isEqualTo("Ann");
-  }
-
-  @Test
-  void aTagReplacesOneThatWasMadeWhileItsDeviceWasOff() {
-    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
-    pipe.succeeds();
-    ward.read("ben", chat);
-    for (String round : List.of("1", "2", "3")) {
-      ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=Z" + round).succeeds();
-      pipe = ward.as("ada", "pipe");
-      pipe.input(List.of(request("tag", "bob", "'patient':'Bob','patient_number':'H3'")));
-
-      assertThat(outcomeOf("bob")).isEqualTo("saved");
-      pipe.succeeds();
-    }
   }
 
   @Test

@@ -18,15 +18,18 @@ class PipeAfterARestoreIT {
   private static final List<String> NODES = List.of("n1", "n2", "n3");
 
   @Test
-  void aProgramThatMissedAMessageKeepsThePatientThatItKnewAndGetsNoOther(@TempDir Path folder)
+  void aProgramThatMissedAMessageGetsNoOtherPatientThanItKnew(@TempDir Path folder)
       throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up();
       ward.enroll("ada", "bot");
-      String same = knownToTheBot(ward, "Bed 1");
-      String changed = knownToTheBot(ward, "Bed 2");
+      String slow = ward.create("ada", "Bed 1", "bot");
+      String inAnnsTime = admitAndTellTheBot(ward, slow, "Ann", "H1");
+      admitAndTellTheBot(ward, slow, "Bob", "H3");
+      String changed = ward.create("ada", "Bed 2", "bot");
+      admitAndTellTheBot(ward, changed, "Ann", "H1");
       ward.as("ada", "tag", changed, "--patient=Zed", "--patient-number=H2").succeeds();
-      Stream.of(same, changed).forEach(it -> ward.as("ada", "send", it, "unread").succeeds());
+      Stream.of(slow, changed).forEach(it -> ward.as("ada", "send", it, "unread").succeeds());
       NODES.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.onCluster("down").succeeds();
       for (String node : NODES) {
@@ -36,31 +39,26 @@ class PipeAfterARestoreIT {
       }
       ward.up();
       ward.onCluster("cluster", "resume").succeeds();
-      for (String each : List.of(same, changed)) {
+      for (String each : List.of(slow, changed)) {
         ward.as("ada", "send", each, "pulse", "--feed").succeeds();
         await()
             .atMost(Typed.PATIENCE)
             .untilAsserted(() -> ward.as("bot", "status", each).succeeds());
       }
 
-      assertThat(send(ward, same, "").path("outcome").asText()).isEqualTo("saved");
-      ward.as("bot", "send", same, "-").input(List.of("typed")).succeeds();
+      assertThat(send(ward, slow, inAnnsTime).path("reason").asText()).isEqualTo("patient_changed");
       assertThat(send(ward, changed, "").path("reason").asText()).isEqualTo("patient_changed");
-      assertThat(ward.read("ada", same).reversed().subList(0, 2))
-          .allSatisfy(it -> assertThat(it.path("patient").asText()).isEqualTo("Ann"))
-          .allSatisfy(it -> assertThat(it.path("crossed").asBoolean()).isTrue());
     }
   }
 
-  private static String knownToTheBot(Ward ward, String title) {
-    String bed = ward.create("ada", title, "bot");
-    ward.as("ada", "send", bed, "bed ready").succeeds();
-    ward.as("ada", "tag", bed, "--patient=Ann", "--patient-number=H1").succeeds();
+  /** Gives the field by which the bot said what it had seen. */
+  private static String admitAndTellTheBot(Ward ward, String bed, String name, String number) {
+    ward.as("ada", "tag", bed, "--patient=" + name, "--patient-number=" + number).succeeds();
     JsonNode admitted = ward.as("ada", "send", bed, "admitted", "--json").succeeds().line();
     ward.as("bot", "status", bed).succeeds();
-    assertThat(send(ward, bed, ",'seen':" + admitted.get("index")).path("outcome").asText())
-        .isEqualTo("saved");
-    return bed;
+    String seen = ",'seen':" + admitted.get("index");
+    assertThat(send(ward, bed, seen).path("outcome").asText()).isEqualTo("saved");
+    return seen;
   }
 
   private static JsonNode send(Ward ward, String conversation, String more) {

@@ -72,6 +72,11 @@ final class Typed {
     return exitsWith(Exit.DONE);
   }
 
+  void signal(String name) throws IOException, InterruptedException {
+    String command = "kill " + name + " " + process.pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
   void kill() {
     Processes.kill(process);
   }

@@ -20,6 +20,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Notices;
@@ -349,6 +350,11 @@ public final class DeviceCore {
   /** Empty if the id is unused, or its message has been dismissed or erased. */
   public Optional<Payload> sentUnder(SendId send) {
     return new Repeats(parts.store).sentUnder(send);
+  }
+
+  /** Empty unless the device holds a tag for that patient under the id. */
+  public Optional<String> titleReplacedBy(SendId tag, Optional<Patient> wanted) {
+    return new Repeats(parts.store).titleReplacedBy(tag, wanted);
   }
 
   /** For a caller that may repeat the send: the device notes what the file held. */

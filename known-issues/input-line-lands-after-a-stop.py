@@ -1,11 +1,11 @@
-"""`echo GIVE | send ROLE -` waits out a stall to look the role up, while its user sends STOP. CONTROL=1 gives GIVE as an argument."""
+"""`echo GIVE | send ROLE -` waits out a stall to look the role up, while its user sends STOP. CONTROL=1 names the conversation by its id."""
 from harness import *
 
 up("--nodes", 1)
 cm("authority", "role", "Cardiology", "--people", "ben")
 call = dev("ada", "send", "Cardiology", "hello", "--json").rows[0]["conversation"]
 send_signal(signal.SIGSTOP, "n1")
-first = spawn(CM, "send", "Cardiology", "GIVE" if CONTROL else "-", "--home", W / "ada", "--wait", 90, stdin=subprocess.PIPE)
+first = spawn(CM, "send", call if CONTROL else "Cardiology", "-", "--home", W / "ada", "--wait", 90, stdin=subprocess.PIPE)
 first.stdin.write(b"GIVE\n")
 first.stdin.close()
 time.sleep(4)

@@ -62,6 +62,7 @@ record Composition(
    *
    * @param conversation the part in which the options' "seen" counts, even if a newer is known by
    *     now
+   * @param laterWords null for a message that has no file or turn to wait for
    */
   Send send(
       DeviceAction action,
@@ -70,7 +71,7 @@ record Composition(
       Conversation conversation,
       SendOptions options,
       RequestTime came,
-      LaterWords laterWords)
+      @Nullable LaterWords laterWords)
       throws IOException, InterruptedException, ExecutionException {
     Optional<Outcome> known =
         options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
@@ -113,7 +114,9 @@ record Composition(
     if (attached.isPresent()) {
       content = content.with(upload(conversation, attached.get().withUrgency(urgent)));
     }
-    return laterWords.send(content, conversation, options, came);
+    return laterWords == null
+        ? content.sendTo(conversation, options.withAge(came.age()))
+        : laterWords.send(content, conversation, options, came);
   }
 
   /** A rebuilt store knows where its sends are, but not what they said. */

@@ -29,7 +29,6 @@ final class LaterWords {
   private final Device device;
   private final Duration patience;
   private final BooleanSupplier holdsUpOthers;
-  private final Runnable outOfPatience;
   private final Set<SendId> own =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder()
@@ -39,14 +38,7 @@ final class LaterWords {
   private final LaterSends later;
 
   LaterWords(Device device, Duration patience, BooleanSupplier holdsUpOthers) {
-    this(device, patience, holdsUpOthers, LaterWords::refuse);
-  }
-
-  /** If {@code outOfPatience} returns, the message is queued behind the later words, unmarked. */
-  LaterWords(
-      Device device, Duration patience, BooleanSupplier holdsUpOthers, Runnable outOfPatience) {
     this.holdsUpOthers = holdsUpOthers;
-    this.outOfPatience = outOfPatience;
     this.device = device;
     this.patience = patience;
     later = device.thread().core().laterSends(own::contains);
@@ -72,17 +64,12 @@ final class LaterWords {
       }
       // Patience runs from when the words were written, so that they hold a queue up only once.
       if (attempt.aheadMillis > patience.toMillis() && holdsUpOthers.getAsBoolean()) {
-        outOfPatience.run();
-        break;
+        throw new CommandFailure(
+            "A message that this device was given later is still pending there, and this one would land after it. Nothing was sent.");
       }
       Uninterruptibles.sleepUninterruptibly(LOOK_AGAIN);
     }
     return conversation.send(payload, options.withAge(came.age()));
-  }
-
-  private static void refuse() {
-    throw new CommandFailure(
-        "A message that this device was given later is still pending there, and this one would land after it. Nothing was sent.");
   }
 
   /** A send from the device's thread joins its step, so no other command can queue in between. */

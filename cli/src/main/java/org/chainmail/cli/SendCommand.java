@@ -140,11 +140,7 @@ final class SendCommand extends DeviceAction {
         laterNumbers.refuseIfEither(
             cited, it -> correct == null || it.author().equals(device.user()));
       }
-      // In an outage any two commands can overtake each other, and neither text may be lost by it.
-      LaterWords laterWords =
-          file == null
-              ? new LaterWords(device, patience, () -> true, this::tellOfOvertaking)
-              : new LaterWords(device, patience, () -> true);
+      LaterWords laterWords = file == null ? null : new LaterWords(device, patience, () -> true);
       status =
           reportWithin(
               patience, message.send(this, device, parts, conversation, options, came, laterWords));
@@ -173,11 +169,6 @@ final class SendCommand extends DeviceAction {
       }
     }
     return conclude(conversation, status);
-  }
-
-  private void tellOfOvertaking() {
-    tell(
-        "A message that this device was given later is still pending there. This one will land after it, and readers will not be told that it was written first.");
   }
 
   /** What was not printed here may have been read on another device, or in an earlier sign-in. */

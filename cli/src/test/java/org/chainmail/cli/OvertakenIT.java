@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A command that waits to look a role up counts as of when it was given. */
+/** A team call that waits to look a role up counts as of when it was given. */
 @Tag("release")
 class OvertakenIT extends SharedWard {
   @Test
@@ -21,29 +21,24 @@ class OvertakenIT extends SharedWard {
         ward.status().get("nodes").valueStream().map(it -> it.get("pid").asText()).toList();
 
     signal("-STOP", nodes);
-    Typed send;
     try {
-      send = ward.as("ada", "send", "Airway", "GIVE by send");
       var _ = ward.as("ada", "teamcall", "GIVE by call", "Airway");
-      // A command that starts later, opens the device and ends shows that those have had the time.
+      // A command that starts later, opens the device and ends shows that it has had the time.
       ward.as("ada", "outbox", chat, "--wait=1").exitStatus();
       Thread.sleep(3000);
       ward.as("ada", "send", chat, "STOP", "--wait=1", "--expiry=600").exitsWith(Exit.PENDING);
     } finally {
       signal("-CONT", nodes);
     }
-    send.succeeds();
 
     List<JsonNode> read =
         await()
             .atMost(Typed.PATIENCE)
             .pollInSameThread()
-            .until(() -> readAll(chat), it -> it.size() == 4);
+            .until(() -> readAll(chat), it -> it.size() == 3);
     assertThat(read.get(1).path("body").asText()).isEqualTo("STOP");
     long stop = read.get(1).get("index").asLong();
-    assertThat(read.subList(2, 4))
-        .allSatisfy(
-            it -> assertThat(it.path("overtaken_by").asLong()).as("%s", it).isEqualTo(stop));
+    assertThat(read.get(2).path("overtaken_by").asLong()).as("%s", read.get(2)).isEqualTo(stop);
   }
 
   private static List<JsonNode> readAll(String chat) {

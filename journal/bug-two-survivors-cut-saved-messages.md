@@ -9,3 +9,4 @@
 **Fix.** It does so if fewer than a majority hold it, and one of them has run on (`Readmission`). With three replicas that is the same rule.
 
 **Test.** `FiveReplicasRollbackTest.twoSurvivorsCutNothingOnTheWordOfCopiesThatLackTheLastTerm`, seen to fail first.
+At a load of 300 it once timed out in its set-up: a survivor seems to have been elected between two crashes, and waited for a witness that the test had silenced. The leader now crashes last, in the test for three replicas too.

@@ -117,7 +117,9 @@ class FiveReplicasRollbackTest {
     witness.answer = new CompletableFuture<>();
     cluster.commit(0, "stop dose");
     cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
-    lost.forEach(TestNode::crash);
+    // The leader last, or a survivor could be elected, and wait for ever for the witness's answer.
+    lost.stream().filter(it -> !it.equals(leader)).forEach(TestNode::crash);
+    leader.crash();
     Map<TestNode, Path> copies = new HashMap<>();
     for (TestNode node : lost) {
       copies.put(node, node.copyDisk());

@@ -379,7 +379,8 @@ class UnwitnessedLeaderTest {
     witness.answer = new CompletableFuture<>();
     cluster.commit(0, "stop dose");
     cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
-    lost.forEach(TestNode::crash);
+    cluster.without(survivor, leader).forEach(TestNode::crash); // First, so that nobody is elected.
+    leader.crash();
     List<Path> copies = List.of(lost.getFirst().copyDisk(), lost.getLast().copyDisk());
     long termOfCopies = furthest().getTerm();
     witness.cutOff = Set.of(survivor.name()); // So that it gives no receipt itself.

@@ -10,3 +10,5 @@
 
 **Test.** `FiveReplicasRollbackTest.twoSurvivorsCutNothingOnTheWordOfCopiesThatLackTheLastTerm`, seen to fail first.
 At a load of 300 it once timed out in its set-up: a survivor seems to have been elected between two crashes, and waited for a witness that the test had silenced. The leader now crashes last, in the test for three replicas too.
+
+**Left,** by another model's reading. A node that has been invited in a move counts among the holders, though it is no voter, so with one survivor it can turn the rule off. That was so before, and was not run.

@@ -30,6 +30,13 @@ The median was 0.3 to 0.9 ms slower in each pair, and the p99 no slower.
 
 The median was 0.3 to 1.0 ms slower in each pair. The first run's host was busy, and in the other two pairs the p99 was 2 and 3 ms slower.
 
+The short shift was timed once more after the last fixes on a message's path, with no violation and nothing unfinished. The median was higher in each pair, by 0.2 to 0.7 ms.
+
+| Commit | Delivery p50, ms | p99, ms |
+|---|---|---|
+| 4290f3d3 | 28.56, 28.42, 28.45 | 53.12, 50.34, 51.30 |
+| 2968b38b | 29.30, 28.59, 28.99 | 53.22, 50.34, 50.14 |
+
 `incident.json` at a tenth ran in the same way, also with no violation and nothing unfinished.
 
 | Commit | Delivery p50, ms | p99, ms |

@@ -26,7 +26,7 @@ The median was 0.3 to 0.9 ms slower in each pair, and the p99 no slower.
 | Commit | Delivery p50, ms | p99, ms |
 |---|---|---|
 | 4290f3d3 again | 29.07, 27.76, 28.24 | 58.34, 48.22, 49.31 |
-| 517624e8, which is 0.6.0 but for two small changes | 29.38, 28.80, 29.10 | 52.93, 51.65, 51.30 |
+| 517624e8 | 29.38, 28.80, 29.10 | 52.93, 51.65, 51.30 |
 
 The median was 0.3 to 1.0 ms slower in each pair. The first run's host was busy, and in the other two pairs the p99 was 2 and 3 ms slower.
 

@@ -28,6 +28,7 @@
     <module>app</module>
     <module>web</module>
     <module>examples</module>
+    <module>connectors</module>
     <module>cluster</module>
     <module>lab</module>
     <module>cli</module>
@@ -118,6 +119,11 @@
         <groupId>com.grack</groupId>
         <artifactId>nanojson</artifactId>
         <version>1.10</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-connectors</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.chainmail</groupId>

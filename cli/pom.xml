@@ -14,6 +14,10 @@
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-connectors</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-cluster</artifactId>
     </dependency>
     <dependency>
@@ -29,11 +33,6 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ca.uhn.hapi</groupId>
-      <artifactId>hapi-base</artifactId>
-      <version>2.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

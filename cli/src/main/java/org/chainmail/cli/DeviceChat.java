@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.chainmail.cli.hl7.Chat;
-import org.chainmail.cli.hl7.Rejection;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
@@ -28,6 +26,8 @@ import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Audience;
+import org.chainmail.connectors.hl7.Chat;
+import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 

@@ -44,6 +44,7 @@ class ModuleRulesTest {
           "relay",
           "page",
           "app",
+          "connectors",
           "cluster",
           "cli",
           "lab");

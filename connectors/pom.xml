@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.chainmail</groupId>
+    <artifactId>chainmail</artifactId>
+    <version>0.6.0</version>
+  </parent>
+  <artifactId>chainmail-connectors</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ca.uhn.hapi</groupId>
+      <artifactId>hapi-base</artifactId>
+      <version>2.6.0</version>
+    </dependency>
+  </dependencies>
+</project>

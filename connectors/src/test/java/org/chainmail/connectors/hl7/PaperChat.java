@@ -1,0 +1,169 @@
+package org.chainmail.connectors.hl7;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.chainmail.client.SendId;
+import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
+import org.chainmail.protocol.ConversationId;
+
+/** Wards in memory. With a source of mishaps it refuses, delays and crashes at any step. */
+final class PaperChat implements Chat {
+  static final class Crash extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  record Sent(
+      ConversationId ward, SendId id, String text, boolean urgent, Optional<SendId> corrects) {}
+
+  final List<Sent> saved = new ArrayList<>();
+  final Set<SendId> withdrawn = new HashSet<>();
+  final Set<ConversationId> closed = new HashSet<>();
+  final Map<String, byte[]> notes = new HashMap<>();
+  final List<Patient> tags = new ArrayList<>();
+  Random mishaps;
+  long nowMillis;
+
+  /** Only a poster that has lost notes has reason to. */
+  boolean mayRepeat;
+
+  private final List<Sent> pending = new ArrayList<>();
+  private final Set<SendId> refused = new HashSet<>();
+
+  static ConversationId idOf(String ward) {
+    return new ConversationId(0, Names.hashOf(ward));
+  }
+
+  List<Sent> standingIn(String ward) {
+    return saved.stream()
+        .filter(it -> it.ward.equals(idOf(ward)) && !isCorrected(it) && !withdrawn.contains(it.id))
+        .toList();
+  }
+
+  void settle() {
+    for (Sent sent : pending) {
+      var _ = strikes(3) ? refused.add(sent.id) : saved.add(sent);
+    }
+    pending.clear();
+  }
+
+  @Override
+  public Ward ward(ConversationId id) {
+    return new Ward() {
+      @Override
+      public ConversationId id() {
+        return id;
+      }
+
+      @Override
+      public void save(
+          SendId send, String text, Patient patient, boolean urgent, Optional<Place> earlier)
+          throws Rejection {
+        mayCrash();
+        if (saved.stream().anyMatch(it -> it.id.equals(send) && it.text.equals(text))
+            && mayRepeat) {
+          return;
+        }
+        Optional<SendId> corrects = earlier.map(it -> newestOf(saved.get((int) it.index())).id);
+        tags.add(patient);
+        if (fateOf(send) != Fate.Unsaved.NEVER_SENT) {
+          throw new AssertionError("an id is used twice");
+        }
+        boolean wasUrgent =
+            saved.stream().anyMatch(it -> it.urgent && corrects.equals(Optional.of(it.id)));
+        Sent sent = new Sent(id, send, text, urgent || wasUrgent, corrects);
+        if (closed.contains(id) || strikes(8)) {
+          refused.add(send);
+          throw Rejection.error("it was refused");
+        }
+        if (strikes(8)) {
+          pending.add(sent);
+          throw Rejection.noReceiptYet();
+        }
+        saved.add(sent);
+        mayCrash();
+      }
+
+      @Override
+      public void requireReaders() {
+        mayCrash();
+      }
+    };
+  }
+
+  @Override
+  public Fate fateOf(SendId send) {
+    for (Sent sent : saved) {
+      if (sent.id.equals(send)) {
+        return new Fate.Saved(
+            postOf(sent).place(),
+            nowMillis,
+            Optional.of(sent.text).filter(_ -> !withdrawn.contains(send)),
+            Optional.of(postOf(newestOf(sent))).filter(_ -> isCorrected(sent)));
+      }
+    }
+    if (pending.stream().anyMatch(it -> it.id.equals(send))) {
+      return Fate.Unsaved.PENDING;
+    }
+    return refused.contains(send) ? Fate.Unsaved.REFUSED : Fate.Unsaved.NEVER_SENT;
+  }
+
+  @Override
+  public void readOwn(Consumer<List<Post>> taker) {
+    taker.accept(saved.stream().map(this::postOf).toList());
+  }
+
+  @Override
+  public Optional<Post> standingFor(Place own) {
+    return Optional.of(newestOf(saved.get((int) own.index())))
+        .filter(it -> !withdrawn.contains(it.id))
+        .map(this::postOf);
+  }
+
+  private Post postOf(Sent sent) {
+    return new Post(new Place(sent.ward, saved.indexOf(sent)), sent.id, sent.text);
+  }
+
+  private Sent newestOf(Sent sent) {
+    return saved.reversed().stream()
+        .filter(it -> it.corrects.equals(Optional.of(sent.id)))
+        .findFirst()
+        .map(this::newestOf)
+        .orElse(sent);
+  }
+
+  @Override
+  public Optional<byte[]> note(String name) {
+    return Optional.ofNullable(notes.get(name));
+  }
+
+  @Override
+  public void putNotes(Map<String, byte[]> more) {
+    more.forEach(
+        (name, note) -> {
+          mayCrash();
+          notes.put(name, note);
+        });
+  }
+
+  private boolean isCorrected(Sent sent) {
+    return saved.stream().anyMatch(it -> it.corrects.equals(Optional.of(sent.id)));
+  }
+
+  private void mayCrash() {
+    if (strikes(25)) {
+      throw new Crash();
+    }
+  }
+
+  private boolean strikes(int oneIn) {
+    return mishaps != null && mishaps.nextInt(oneIn) == 0;
+  }
+}

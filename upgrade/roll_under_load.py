@@ -118,7 +118,7 @@ def main() -> int:
         sound &= judge(out / "roll.json", steps)
 
         if not options.only_roll:
-            operate(BUILD, "cluster", "level", "3", f"--shut-out={2**31 - 1}")
+            operate(BUILD, "cluster", "level", "4", f"--shut-out={2**31 - 1}")
             command = bench(BUILD, WORKLOAD, options.scale, cluster, out / "raised.json")
             with (out / "raised.txt").open("w") as text:
                 sound &= subprocess.call(command, stdout=text, stderr=text) == 0

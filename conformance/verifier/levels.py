@@ -3,7 +3,7 @@
 from .encoding import LaterForm, Malformed, Reader, encode_name, tagged_hash
 from .identity import Authority, Revocation
 
-SUPPORTED = 3
+SUPPORTED = 4
 _SUBJECT = "@.level"
 
 

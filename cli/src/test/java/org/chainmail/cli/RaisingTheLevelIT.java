@@ -50,22 +50,22 @@ class RaisingTheLevelIT {
   void itRisesOnlyWhenAllAreReadyAndThenShutsTheLastReleaseOut() throws Exception {
     last.kill("n3");
     assertThat(raise().exitsWith(Exit.ERROR).err())
-        .contains("authority runs 0.5.0, which has no level 3");
+        .contains("authority runs 0.6.0, which has no level 4");
     Stream.of("w1", "n1", "n2", "authority").forEach(next::takeOver);
     next.as("alice", "send", chat, "while n3 is down").succeeds();
     assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 is not following the authority");
 
     last.onCluster("cluster", "start", "n3").succeeds();
-    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 runs 0.5.0, which has no level 3");
+    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("n3 runs 0.6.0, which has no level 4");
     next.onCluster("cluster", "stop", "n3").succeeds();
     Path disk = next.dir().resolve("n3/data");
     Path oldDisk = folder.resolve("old-disk");
     new Typed(new ProcessBuilder("cp", "-a", disk.toString(), oldDisk.toString()), folder)
         .succeeds();
     next.onCluster("cluster", "start", "n3").succeeds();
-    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("support level 3: 1.", "--shut-out 1");
+    assertThat(raise().exitsWith(Exit.ERROR).err()).contains("support level 4: 1.", "--shut-out 1");
     assertThat(next.onCluster("cluster", "level").succeeds().out())
-        .contains("Feature level 2.", "Their users: bob.");
+        .contains("Feature level 3.", "Their users: bob.");
 
     crashWhileRaising();
     raise("--shut-out=1").succeeds();
@@ -138,7 +138,7 @@ class RaisingTheLevelIT {
     for (String server : List.of("authority", "w1", "n3")) {
       next.onCluster("cluster", "stop", server).succeeds();
       assertThat(last.onCluster("cluster", "start", server).exitsWith(Exit.ERROR).err())
-          .contains("has format version 3, and this release reads 1 to 2");
+          .contains("has format version 4, and this release reads 1 to 3");
     }
     Stream.of("authority", "w1").forEach(next::takeOver);
   }
@@ -148,7 +148,7 @@ class RaisingTheLevelIT {
     Files.move(disk, folder.resolve("new-disk"));
     Files.move(oldDisk, disk);
     Typed starting = last.onCluster("cluster", "start", "n3");
-    awaitInLog("n1", "No link with n3: the cluster is at feature level 3");
+    awaitInLog("n1", "No link with n3: the cluster is at feature level 4");
     awaitInLog("n3", "this server must be upgraded");
     starting.kill();
     next.as("alice", "send", chat, "without n3").succeeds();

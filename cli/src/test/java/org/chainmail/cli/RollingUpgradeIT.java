@@ -58,12 +58,12 @@ class RollingUpgradeIT {
       var _ = typist.scheduleWithFixedDelay(type, 0, 100, TimeUnit.MILLISECONDS);
 
       next.onCluster("cluster", "restart").succeeds();
-      assertThat(releases()).hasSize(5).doesNotContain("0.5.0");
+      assertThat(releases()).hasSize(5).doesNotContain("0.6.0");
       useWhatAWardUses();
 
       Stream.of("authority", "w1").forEach(last::takeOver);
       last.onCluster("cluster", "restart").succeeds();
-      assertThat(releases()).startsWith("0.5.0", "0.5.0", "0.5.0");
+      assertThat(releases()).startsWith("0.6.0", "0.6.0", "0.6.0");
       last.enroll("grace");
     }
     oldSender.succeeds();
@@ -82,7 +82,7 @@ class RollingUpgradeIT {
     }
     assertThat(Ward.texts(last.read("erin", chat))).endsWith("the end");
     last.as("alice", "status").succeeds();
-    assertThat(next.status().at("/levels/active").asInt()).isEqualTo(2);
+    assertThat(next.status().at("/levels/active").asInt()).isEqualTo(3);
   }
 
   /** None of it may leave anything that the last release cannot read, on a device or a server. */

@@ -70,7 +70,7 @@ class ServersTourIT {
 
   private void change() throws IOException {
     tour.run("cluster level --json --operator cluster/operator --at " + authority(), "\"active\"");
-    tour.run("cluster level 3 --shut-out 1");
+    tour.run("cluster level 4 --shut-out 1");
     tour.run("cluster grow --shards 2");
     tour.run("cluster add --zone east");
     tour.run("cluster status --settled 120", "east");

@@ -46,7 +46,7 @@ final class Ward implements AutoCloseable {
    * The same cluster and devices, driven by the last release. Building that takes a minute, once.
    */
   Ward onPreviousRelease() {
-    return onRelease("0.5.0");
+    return onRelease("0.6.0");
   }
 
   Ward onRelease(String version) {

@@ -18,8 +18,11 @@ public record Level(int number) {
   /** That of release 0.6.0. */
   public static final Level THREE = new Level(3);
 
+  /** That of release 0.7.0. */
+  public static final Level FOUR = new Level(4);
+
   /** The highest that this release supports. It supports every lower one too. */
-  public static final Level NEWEST = THREE;
+  public static final Level NEWEST = FOUR;
 
   /** No person or role has this name. */
   private static final UserId SUBJECT = new UserId("@.level");

@@ -1,5 +1,6 @@
 package org.chainmail.relay;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -103,6 +104,7 @@ public final class RelayNode implements AutoCloseable {
     ThreadScheduler scheduler = new ThreadScheduler();
     parts.register(scheduler::close);
     Optional<FileBucket> files = buckets.forFiles(cluster, meters);
+    Trace trace = new Trace(scheduler::nanoTime);
     ShardServices services =
         new ShardServices(
             cluster,
@@ -114,7 +116,7 @@ public final class RelayNode implements AutoCloseable {
             disk,
             new Budgets(config.maxUserBytes()),
             config.contention(),
-            meters,
+            meters, trace,
             failure::complete,
             files);
     Shards shards = new Shards(services);
@@ -127,7 +129,7 @@ public final class RelayNode implements AutoCloseable {
             scheduler,
             config.maxConnections(),
             (long) config.socketMemoryMib() << 20,
-            meters,
+            meters, trace,
             files);
     HostLinks authority = new HostLinks(identity, config.authority());
     parts.register(authority::close);

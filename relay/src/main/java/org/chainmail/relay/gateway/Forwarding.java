@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.Step;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.chainmail.frames.Failures;
@@ -63,12 +64,14 @@ record Forwarding(
     }
     try {
       if (frame.hasAppend()) {
+ stamp(Step.ADMITTED);
         if (!screening.admits(frame.getAppend(), session.peer(), outlook.isLikelyToLand())) {
           String detail = "the run quotes a word of the authority that its directory lacks";
           fail(Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
           return false;
         }
         session.noteAppend();
+ stamp(Step.FORWARDED);
       }
     } catch (MalformedException e) {
       fail(Failures.of(Failure.Reason.MALFORMED, String.valueOf(e.getMessage())));
@@ -113,6 +116,10 @@ record Forwarding(
             .build(),
         session.loop().turnstiles().shortage().isAtEase());
   }
+
+  private void stamp(Step step) {
+ session.loop().trace().stamp(step, frame.getAppend().getEntriesList());
+}
 
   void fail(Failure failure) {
     session.send(Failures.answer(frame, failure));

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.Trace;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -93,7 +94,7 @@ public final class Gateway implements Gate {
       Scheduler scheduler,
       int maxConnections,
       long mostUnsentBytes,
-      MeterRegistry meters,
+      MeterRegistry meters, Trace trace,
       Optional<FileBucket> bucket) {
     this.cluster = cluster;
     this.meters = meters;
@@ -105,7 +106,7 @@ public final class Gateway implements Gate {
     this.threads = threads;
     sessions = new Sessions(cluster);
     revocations = new OverheardRevocations(mirror.directory(), trust);
-    loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters);
+    loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters, trace);
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
     files = bucket.map(it -> new FileTransfers(it, scheduler, meters));

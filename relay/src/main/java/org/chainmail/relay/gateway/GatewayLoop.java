@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +38,7 @@ final class GatewayLoop {
   private final Counter pushed;
   private final Counter holds;
   private final Timer waits;
+ private final Trace trace;
   private final Beats beats = new Beats();
   private boolean releasePlanned;
 
@@ -53,7 +55,8 @@ final class GatewayLoop {
       SessionTable<Session> sessions,
       Turnstiles turnstiles,
       long mostUnsentBytes,
-      MeterRegistry meters) {
+      MeterRegistry meters, Trace trace) {
+ this.trace = trace;
     this.loop = loop;
     this.sessions = sessions;
     this.turnstiles = turnstiles;
@@ -213,6 +216,10 @@ final class GatewayLoop {
   void onLagging(Session session) {
     lagging.add(session);
   }
+
+  Trace trace() {
+ return trace;
+}
 
   Beats beats() {
     return beats;

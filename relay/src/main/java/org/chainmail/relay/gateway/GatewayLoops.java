@@ -1,5 +1,7 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.Step;
+import org.chainmail.relay.trace.Trace;
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -23,13 +25,15 @@ final class GatewayLoops {
 
   private final List<EventLoop> threads = new ArrayList<>();
   private final List<GatewayLoop> loops = new ArrayList<>();
+ private final Trace trace;
 
   GatewayLoops(
       EventLoopGroup group,
       IntFunction<ShardRoute> routes,
       long mostUnsentBytes,
       RandomGenerator random,
-      MeterRegistry meters) {
+      MeterRegistry meters, Trace trace) {
+ this.trace = trace;
     Iterables.addAll(threads, Iterables.filter(group, EventLoop.class));
     for (EventLoop thread : threads) {
       loops.add(
@@ -38,7 +42,7 @@ final class GatewayLoops {
               new SessionTable<>(loops.size(), random.nextInt()),
               new Turnstiles(loops.size(), routes, thread.ticker(), meters),
               mostUnsentBytes / threads.size(),
-              meters));
+ meters, trace));
     }
   }
 
@@ -51,6 +55,7 @@ final class GatewayLoops {
     Arrays.setAll(byLoop, _ -> new Mail.Deliveries());
     for (Push push : pushes.getPushes().getPushesList()) {
       Mail.Pushed pushed = Mail.Pushed.of(push);
+ trace.stamp(Step.REACHED_GATEWAY, pushed.traceKeys());
       for (int i = 0; i < push.getSessionsCount(); i++) {
         int number = SessionTable.loopOf(push.getSessions(i));
         if (number < byLoop.length) {

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.TraceKeys;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,9 +15,10 @@ sealed interface Mail {
   record Answer(Reply reply) implements Mail {}
 
   /** One push, in the forms that its recipients on all loops share. */
-  record Pushed(ByteString frame, @Nullable ShortForms shortForms) {
+  record Pushed(ByteString frame, @Nullable ShortForms shortForms, long[] traceKeys) {
     static Pushed of(Push push) {
-      return new Pushed(push.getFrame(), ShortForms.of(push.getFrame()));
+      ByteString frame = push.getFrame();
+ return new Pushed(frame, ShortForms.of(frame), TraceKeys.inFrame(frame));
     }
   }
 

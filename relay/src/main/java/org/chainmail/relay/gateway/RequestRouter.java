@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.TracePages;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -72,7 +73,7 @@ final class RequestRouter {
 
   /** On the session's event loop. */
   void handle(Session session, DeviceFrame frame) {
-    boolean forOperators = frame.hasImportRuns() || frame.hasClusterCommand();
+    boolean forOperators = frame.hasImportRuns() || frame.hasClusterCommand() || frame.hasTraceQuery();
     try {
       if (frame.hasPing()) {
         ping(session, frame);
@@ -143,6 +144,10 @@ final class RequestRouter {
                       session,
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
+      case TRACE_QUERY ->
+          later(session, frame,
+              TracePages.answer(session.loop().trace(), frame.getTraceQuery(), slowWork),
+              page -> answer(session, frame, RelayFrame.newBuilder().setClusterReply(page.toByteString())));
       default -> {
         int shard = screening.shardOf(frame);
         forward(session, withoutWrapsForTheRevoked(frame), shard);
@@ -224,6 +229,7 @@ final class RequestRouter {
     if (outlook == Outlook.OVERTAKEN) {
       return;
     }
+    session.loop().trace().onArrived(frame.getAppend(), session.peer().subject());
     Forwarding request =
         new Forwarding(
             session, frame, routes.apply(shard), screening, outlook, session.loop().nanoTime());

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -73,6 +74,8 @@ final class Session implements FrameHandler {
 
   /** What the next flush sends. Nearly always it is one frame, which needs no array. */
   private List<ByteString> gathered = List.of();
+
+ private Trace.@Nullable Unwritten unwritten;
 
   private long pushedNanos = NEVER;
   private long meanPushGapNanos = JUST_NOW_NANOS;
@@ -248,7 +251,11 @@ final class Session implements FrameHandler {
       told = new ShortForms.Told();
     }
     ShortForms forms = push.shortForms();
-    return !isFull() && gather(told == null || forms == null ? push.frame() : forms.frameFor(told));
+    if (isFull()) {
+      return false;
+    }
+    unwritten = new Trace.Unwritten(push.traceKeys(), unwritten);
+    return gather(told == null || forms == null ? push.frame() : forms.frameFor(told));
   }
 
   /** Gives how far apart its pushes have lately been. */
@@ -329,6 +336,8 @@ final class Session implements FrameHandler {
     gathered = List.of();
     gatheredBytes = 0;
     if (!frames.isEmpty()) {
+      loop.trace().onWritten(unwritten, peerPrint);
+ unwritten = null;
       connection.send(frames);
       loop.beats().onWritten(SessionTable.placeOf(id), loop.nanoTime());
       if (!connection.isClear()) {

@@ -1,5 +1,9 @@
 package org.chainmail.relay.shard;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.relay.trace.TraceKeys;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +26,7 @@ final class Batch {
   private final CommandWriter command = new CommandWriter();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
+  private final List<ByteString> entries = new ArrayList<>();
   private boolean awaited;
   private int runs;
   private int members;
@@ -37,6 +42,7 @@ final class Batch {
   void add(PendingChain chain, JudgedRun run, ChainStore store) {
     command.add(run, store);
     runs++;
+ entries.addAll(run.frame().getEntriesList());
     members += Math.min(chain.state().access().members().size(), Limits.HURRIED_MEMBERS);
     lastIndexes.put(chain, chain.state().head().index());
   }
@@ -50,6 +56,10 @@ final class Batch {
   boolean isEmpty() {
     return bytes() == 0 && !awaited;
   }
+
+  long[] traceKeys() {
+ return TraceKeys.of(entries);
+}
 
   int runs() {
     return runs;

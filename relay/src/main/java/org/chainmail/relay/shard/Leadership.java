@@ -216,7 +216,7 @@ final class Leadership {
           LOOKUP,
           SEARCH,
           PING,
-          CLUSTER_COMMAND,
+          CLUSTER_COMMAND, TRACE_QUERY,
           WATCHING,
           KIND_NOT_SET ->
           throw new RequestRefused(Failure.Reason.MALFORMED, "a shard does not serve this request");

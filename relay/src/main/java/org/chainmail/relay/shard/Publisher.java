@@ -162,6 +162,7 @@ final class Publisher {
     if (toAll) {
       cursorsSentNanos = now;
     }
+    outlet.stampPushes(services.trace(), Landed.traceKeys(landed));
     services.cluster().writeAfter(() -> sendToFollowers(dispatch, toAll));
     notes.forEach(Runnable::run); // A ward's takes as long as the rest, and nobody waits for it.
   }

@@ -1,5 +1,7 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.trace.Step;
+import org.chainmail.relay.trace.Trace;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -84,6 +86,7 @@ final class Sequencer {
   private final Queue<Batch.Proposal> underWay = new ConcurrentLinkedQueue<>();
   private final Pace pace;
   private final Timer waits;
+ private final Trace trace;
 
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicBoolean hurried = new AtomicBoolean();
@@ -117,8 +120,10 @@ final class Sequencer {
       Contention.Policy policy,
       SpaceCheck space,
       MeterRegistry meters,
+ Trace trace,
       Consumer<Throwable> onFailure) {
     waits = Timings.queueWait(meters, "sequencer");
+    this.trace = trace;
     this.store = store;
     this.activeLevel = activeLevel;
     tickedNanos = scheduler.nanoTime();
@@ -434,6 +439,7 @@ final class Sequencer {
     }
     inFlight.incrementAndGet();
     long startNanos = scheduler.nanoTime();
+ trace.stampAt(startNanos, Step.PROPOSED, submitted.traceKeys());
     CompletableFuture<Void> done =
         submitted
             .submit(replica, term, lastProposal, underWay)

@@ -1,5 +1,7 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.store.Landed;
+import org.chainmail.relay.trace.Step;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -301,11 +303,15 @@ final class Shard implements ShardMachine {
   }
 
   private void apply(long position, ParsedCommand command) {
+ long beganNanos = scheduler.nanoTime();
     Transaction.Outcome outcome =
         Transaction.apply(store, position, List.of(command), services.directory()::losesItsWraps);
     long now = scheduler.nanoTime();
     for (Transaction.Written each : outcome.written()) {
       services.budgets().charge(each.account(), each.bytes(), now, scheduler.random());
+    }
+    if (leads()) {
+      services.trace().stampAt(beganNanos, Step.COMMITTED, Landed.traceKeys(outcome.landed()));
     }
     feed.publish(position, outcome);
     runsCopied.add(outcome.copied().size());
@@ -371,6 +377,7 @@ final class Shard implements ShardMachine {
             services.policy(),
             this::refusalOf,
             services.meters(),
+ services.trace(),
             this::onFailure);
 
     leadership =

@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ public record ShardServices(
     Budgets budgets,
     Contention.Policy policy,
     MeterRegistry meters,
+ Trace trace,
     Consumer<Throwable> onFatal,
     Optional<FileBucket> files) {
   /**
@@ -64,6 +66,7 @@ public record ShardServices(
         new Budgets(Long.MAX_VALUE),
         policy,
         Monitor.newRegistry(Timings.collectorPauses()),
+ Trace.unread(),
         _ -> {},
         Optional.empty());
   }

@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.trace.Step;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     }
     Certificate device = Certificate.decode(request.getCertificate().toByteArray());
     DeviceFrame frame = request.getFrame();
+ services.trace().stamp(Step.REACHED_LEADER, frame.getAppend().getEntriesList());
     if (frame.getAppend().getQuiet()) {
       whereabouts.waking.onQuiet(frame.getAppend());
     }

@@ -1,5 +1,7 @@
 package org.chainmail.relay.store;
 
+import java.util.ArrayList;
+import org.chainmail.relay.trace.TraceKeys;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.chainmail.protocol.ChainState;
@@ -21,4 +23,10 @@ public record Landed(
     List<ByteString> entries,
     ChainState state,
     List<UserId> removed,
-    List<Wrap> wraps) {}
+    List<Wrap> wraps) {
+  public static long[] traceKeys(List<Landed> landed) {
+    List<ByteString> entries = new ArrayList<>(landed.size());
+    landed.forEach(each -> entries.addAll(each.entries));
+    return TraceKeys.of(entries);
+  }
+}

@@ -2,6 +2,7 @@ package org.chainmail.relay.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -30,7 +31,7 @@ class ShardRouteTest {
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Sessions sessions = new Sessions(cluster);
   private final GatewayLoops loops =
-      new GatewayLoops(new EmbeddedChannel().eventLoop(), _ -> route(), 1, new Random(1), meters);
+      new GatewayLoops(new EmbeddedChannel().eventLoop(), _ -> route(), 1, new Random(1), meters, Trace.unread());
   private final Spares spares =
       new Spares(cluster, sessions, new Shedding(loops, Random::new), 1, meters);
   private final ShardRoute route =

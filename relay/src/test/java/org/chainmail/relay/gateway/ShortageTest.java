@@ -3,6 +3,7 @@ package org.chainmail.relay.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -52,7 +53,7 @@ class ShortageTest {
     var meters = new SimpleMeterRegistry();
     var turnstiles = new Turnstiles(0, _ -> null, channel.eventLoop().ticker(), meters);
     loop =
-        new GatewayLoop(channel.eventLoop(), new SessionTable<>(0, 0), turnstiles, 1 << 20, meters);
+        new GatewayLoop(channel.eventLoop(), new SessionTable<>(0, 0), turnstiles, 1 << 20, meters, Trace.unread());
     Connection.over(channel, this::admit);
     channel.pipeline().addLast(new Tap());
   }

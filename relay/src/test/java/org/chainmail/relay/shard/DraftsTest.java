@@ -2,6 +2,7 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -96,7 +97,7 @@ class DraftsTest implements Replica {
             Contention.Policy.OFFERS,
             _ -> Optional.empty(),
             new SimpleMeterRegistry(),
-            _ -> {});
+Trace.unread(), _ -> {});
   }
 
   @AfterEach
@@ -142,7 +143,7 @@ class DraftsTest implements Replica {
             new Budgets(Long.MAX_VALUE),
             Contention.Policy.OFFERS,
             new SimpleMeterRegistry(),
-            Throwable::printStackTrace,
+Trace.unread(), Throwable::printStackTrace,
             Optional.empty());
     try (Shards shards = new Shards(services);
         ShardMachine leader = shards.open(0, folder.resolve("store"), this)) {

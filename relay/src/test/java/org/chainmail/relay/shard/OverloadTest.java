@@ -3,6 +3,7 @@ package org.chainmail.relay.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,7 +87,7 @@ class OverloadTest {
                 new Budgets(Long.MAX_VALUE),
                 Contention.Policy.OFFERS,
                 new SimpleMeterRegistry(),
-                Throwable::printStackTrace,
+Trace.unread(), Throwable::printStackTrace,
                 Optional.empty()));
     leader = shards.open(0, folder, new HeldReplica(barrier, output -> gate.execute(output)));
     Entry founding = staff.founding(List.of("alice", "bob"));

@@ -2,6 +2,7 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -154,7 +155,7 @@ class SequencerTest {
               Contention.Policy.OFFERS,
               _ -> Optional.empty(),
               new SimpleMeterRegistry(),
-              Assertions::fail);
+Trace.unread(), Assertions::fail);
     }
 
     ChainState run() {

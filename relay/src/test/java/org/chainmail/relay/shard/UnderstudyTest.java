@@ -2,6 +2,7 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,8 +34,7 @@ class UnderstudyTest {
                     new DataDisk(() -> Long.MAX_VALUE, 0),
                     new Budgets(1),
                     Contention.Policy.OFFERS,
-                    meters,
-                    Throwable::printStackTrace,
+                    meters, Trace.unread(), Throwable::printStackTrace,
                     Optional.empty()),
                 data.resolve("rehearsal"))) {
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim.servers;
 
+import org.chainmail.relay.trace.Trace;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -100,7 +101,7 @@ public final class SimulatedNode implements Program {
                 new DataDisk(() -> fullDisks > 0 ? FLOOR_BYTES - 1 : FREE_BYTES, FLOOR_BYTES),
                 new Budgets(Long.MAX_VALUE),
                 Contention.Policy.OFFERS,
-                meters,
+                meters, Trace.unread(),
                 cluster::fail,
                 files));
     Gateway gateway =
@@ -112,7 +113,7 @@ public final class SimulatedNode implements Program {
             scheduler,
             MOST_CONNECTIONS,
             MOST_UNSENT_BYTES,
-            meters,
+            meters, Trace.unread(),
             files);
     shards.wakePhonesThrough(
         PhoneWaking.start(mirror.directory(), relay.authority().paging().from(machine), scheduler));

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.chainmail</groupId>
     <artifactId>chainmail</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>chainmail-connectors</artifactId>
   <dependencies>

@@ -1,6 +1,5 @@
 package org.chainmail.relay;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -33,6 +32,7 @@ import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.relay.timing.Timings;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.relay.waking.PhoneWaking;
 import org.chainmail.storage.DiskFolder;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -116,7 +116,8 @@ public final class RelayNode implements AutoCloseable {
             disk,
             new Budgets(config.maxUserBytes()),
             config.contention(),
-            meters, trace,
+            meters,
+            trace,
             failure::complete,
             files);
     Shards shards = new Shards(services);
@@ -129,7 +130,8 @@ public final class RelayNode implements AutoCloseable {
             scheduler,
             config.maxConnections(),
             (long) config.socketMemoryMib() << 20,
-            meters, trace,
+            meters,
+            trace,
             files);
     HostLinks authority = new HostLinks(identity, config.authority());
     parts.register(authority::close);

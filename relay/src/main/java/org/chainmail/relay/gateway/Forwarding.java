@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.Step;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.chainmail.frames.Failures;
@@ -11,6 +10,7 @@ import org.chainmail.relay.gateway.OpenOffers.Outlook;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.timing.Lanes;
+import org.chainmail.relay.trace.Step;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
@@ -64,14 +64,14 @@ record Forwarding(
     }
     try {
       if (frame.hasAppend()) {
- stamp(Step.ADMITTED);
+        stamp(Step.ADMITTED);
         if (!screening.admits(frame.getAppend(), session.peer(), outlook.isLikelyToLand())) {
           String detail = "the run quotes a word of the authority that its directory lacks";
           fail(Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
           return false;
         }
         session.noteAppend();
- stamp(Step.FORWARDED);
+        stamp(Step.FORWARDED);
       }
     } catch (MalformedException e) {
       fail(Failures.of(Failure.Reason.MALFORMED, String.valueOf(e.getMessage())));
@@ -118,8 +118,8 @@ record Forwarding(
   }
 
   private void stamp(Step step) {
- session.loop().trace().stamp(step, frame.getAppend().getEntriesList());
-}
+    session.loop().trace().stamp(step, frame.getAppend().getEntriesList());
+  }
 
   void fail(Failure failure) {
     session.send(Failures.answer(frame, failure));

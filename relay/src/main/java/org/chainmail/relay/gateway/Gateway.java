@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.Trace;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -36,6 +35,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.RevocationsWanted;
 import org.chainmail.relay.shard.Scheduler;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -94,7 +94,8 @@ public final class Gateway implements Gate {
       Scheduler scheduler,
       int maxConnections,
       long mostUnsentBytes,
-      MeterRegistry meters, Trace trace,
+      MeterRegistry meters,
+      Trace trace,
       Optional<FileBucket> bucket) {
     this.cluster = cluster;
     this.meters = meters;
@@ -106,7 +107,8 @@ public final class Gateway implements Gate {
     this.threads = threads;
     sessions = new Sessions(cluster);
     revocations = new OverheardRevocations(mirror.directory(), trust);
-    loops = new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters, trace);
+    loops =
+        new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters, trace);
     shedding = new Shedding(loops, scheduler::random);
     spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
     files = bucket.map(it -> new FileTransfers(it, scheduler, meters));

@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.relay.peer.Reply;
 import org.chainmail.relay.timing.Timings;
+import org.chainmail.relay.trace.Trace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ final class GatewayLoop {
   private final Counter pushed;
   private final Counter holds;
   private final Timer waits;
- private final Trace trace;
+  private final Trace trace;
   private final Beats beats = new Beats();
   private boolean releasePlanned;
 
@@ -55,8 +55,9 @@ final class GatewayLoop {
       SessionTable<Session> sessions,
       Turnstiles turnstiles,
       long mostUnsentBytes,
-      MeterRegistry meters, Trace trace) {
- this.trace = trace;
+      MeterRegistry meters,
+      Trace trace) {
+    this.trace = trace;
     this.loop = loop;
     this.sessions = sessions;
     this.turnstiles = turnstiles;
@@ -218,8 +219,8 @@ final class GatewayLoop {
   }
 
   Trace trace() {
- return trace;
-}
+    return trace;
+  }
 
   Beats beats() {
     return beats;

@@ -1,7 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.Step;
-import org.chainmail.relay.trace.Trace;
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -15,6 +13,8 @@ import java.util.random.RandomGenerator;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Push;
+import org.chainmail.relay.trace.Step;
+import org.chainmail.relay.trace.Trace;
 
 /** Hands what leaders send to the loops that it concerns. Thread-safe. */
 final class GatewayLoops {
@@ -25,15 +25,16 @@ final class GatewayLoops {
 
   private final List<EventLoop> threads = new ArrayList<>();
   private final List<GatewayLoop> loops = new ArrayList<>();
- private final Trace trace;
+  private final Trace trace;
 
   GatewayLoops(
       EventLoopGroup group,
       IntFunction<ShardRoute> routes,
       long mostUnsentBytes,
       RandomGenerator random,
-      MeterRegistry meters, Trace trace) {
- this.trace = trace;
+      MeterRegistry meters,
+      Trace trace) {
+    this.trace = trace;
     Iterables.addAll(threads, Iterables.filter(group, EventLoop.class));
     for (EventLoop thread : threads) {
       loops.add(
@@ -42,7 +43,8 @@ final class GatewayLoops {
               new SessionTable<>(loops.size(), random.nextInt()),
               new Turnstiles(loops.size(), routes, thread.ticker(), meters),
               mostUnsentBytes / threads.size(),
- meters, trace));
+              meters,
+              trace));
     }
   }
 
@@ -55,7 +57,7 @@ final class GatewayLoops {
     Arrays.setAll(byLoop, _ -> new Mail.Deliveries());
     for (Push push : pushes.getPushes().getPushesList()) {
       Mail.Pushed pushed = Mail.Pushed.of(push);
- trace.stamp(Step.REACHED_GATEWAY, pushed.traceKeys());
+      trace.stamp(Step.REACHED_GATEWAY, pushed.traceKeys());
       for (int i = 0; i < push.getSessionsCount(); i++) {
         int number = SessionTable.loopOf(push.getSessions(i));
         if (number < byLoop.length) {

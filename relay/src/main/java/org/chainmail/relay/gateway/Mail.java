@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.TraceKeys;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.chainmail.frames.push.ShortForms;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Reply;
+import org.chainmail.relay.trace.TraceKeys;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader has sent for one loop's sessions. */
@@ -18,7 +18,7 @@ sealed interface Mail {
   record Pushed(ByteString frame, @Nullable ShortForms shortForms, long[] traceKeys) {
     static Pushed of(Push push) {
       ByteString frame = push.getFrame();
- return new Pushed(frame, ShortForms.of(frame), TraceKeys.inFrame(frame));
+      return new Pushed(frame, ShortForms.of(frame), TraceKeys.inFrame(frame));
     }
   }
 

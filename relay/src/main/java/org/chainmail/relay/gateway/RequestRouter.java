@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.TracePages;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,6 +23,7 @@ import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.OpenOffers.Outlook;
+import org.chainmail.relay.trace.TracePages;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -73,7 +73,8 @@ final class RequestRouter {
 
   /** On the session's event loop. */
   void handle(Session session, DeviceFrame frame) {
-    boolean forOperators = frame.hasImportRuns() || frame.hasClusterCommand() || frame.hasTraceQuery();
+    boolean forOperators =
+        frame.hasImportRuns() || frame.hasClusterCommand() || frame.hasTraceQuery();
     try {
       if (frame.hasPing()) {
         ping(session, frame);
@@ -145,9 +146,15 @@ final class RequestRouter {
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
       case TRACE_QUERY ->
-          later(session, frame,
+          later(
+              session,
+              frame,
               TracePages.answer(session.loop().trace(), frame.getTraceQuery(), slowWork),
-              page -> answer(session, frame, RelayFrame.newBuilder().setClusterReply(page.toByteString())));
+              page ->
+                  answer(
+                      session,
+                      frame,
+                      RelayFrame.newBuilder().setClusterReply(page.toByteString())));
       default -> {
         int shard = screening.shardOf(frame);
         forward(session, withoutWrapsForTheRevoked(frame), shard);

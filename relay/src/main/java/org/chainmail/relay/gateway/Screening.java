@@ -81,7 +81,15 @@ final class Screening {
       }
       case GET_MARKS -> shard(frame.getGetMarks().getConversation());
       case SHOW_RECEIPT -> receipt(frame.getShowReceipt());
-      case SYNC, LOOKUP, SEARCH, PING, IMPORT_RUNS, CLUSTER_COMMAND, TRACE_QUERY, WATCHING, KIND_NOT_SET ->
+      case SYNC,
+          LOOKUP,
+          SEARCH,
+          PING,
+          IMPORT_RUNS,
+          CLUSTER_COMMAND,
+          TRACE_QUERY,
+          WATCHING,
+          KIND_NOT_SET ->
           throw new MalformedException("this release does not know the request");
     };
   }

@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -19,6 +18,7 @@ import org.chainmail.frames.push.ShortForms;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Directory;
@@ -75,7 +75,7 @@ final class Session implements FrameHandler {
   /** What the next flush sends. Nearly always it is one frame, which needs no array. */
   private List<ByteString> gathered = List.of();
 
- private Trace.@Nullable Unwritten unwritten;
+  private Trace.@Nullable Unwritten unwritten;
 
   private long pushedNanos = NEVER;
   private long meanPushGapNanos = JUST_NOW_NANOS;
@@ -337,7 +337,7 @@ final class Session implements FrameHandler {
     gatheredBytes = 0;
     if (!frames.isEmpty()) {
       loop.trace().onWritten(unwritten, peerPrint);
- unwritten = null;
+      unwritten = null;
       connection.send(frames);
       loop.beats().onWritten(SessionTable.placeOf(id), loop.nanoTime());
       if (!connection.isClear()) {

@@ -1,11 +1,10 @@
 package org.chainmail.relay.shard;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
-import org.chainmail.relay.trace.TraceKeys;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +16,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommandWriter;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
+import org.chainmail.relay.trace.TraceKeys;
 
 /** The operations that will be proposed as one command. */
 final class Batch {
@@ -42,7 +42,7 @@ final class Batch {
   void add(PendingChain chain, JudgedRun run, ChainStore store) {
     command.add(run, store);
     runs++;
- entries.addAll(run.frame().getEntriesList());
+    entries.addAll(run.frame().getEntriesList());
     members += Math.min(chain.state().access().members().size(), Limits.HURRIED_MEMBERS);
     lastIndexes.put(chain, chain.state().head().index());
   }
@@ -58,8 +58,8 @@ final class Batch {
   }
 
   long[] traceKeys() {
- return TraceKeys.of(entries);
-}
+    return TraceKeys.of(entries);
+  }
 
   int runs() {
     return runs;

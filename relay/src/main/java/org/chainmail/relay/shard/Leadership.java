@@ -216,7 +216,8 @@ final class Leadership {
           LOOKUP,
           SEARCH,
           PING,
-          CLUSTER_COMMAND, TRACE_QUERY,
+          CLUSTER_COMMAND,
+          TRACE_QUERY,
           WATCHING,
           KIND_NOT_SET ->
           throw new RequestRefused(Failure.Reason.MALFORMED, "a shard does not serve this request");

@@ -1,10 +1,10 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.trace.Step;
-import org.chainmail.relay.trace.Trace;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.trace.Step;
+import org.chainmail.relay.trace.Trace;
 
 /** How a shard's leader sends to other nodes. See {@link Replica#show}. */
 record Outlet(Cluster cluster, Replica replica) {

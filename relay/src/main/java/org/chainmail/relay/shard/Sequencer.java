@@ -1,7 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.trace.Step;
-import org.chainmail.relay.trace.Trace;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -52,6 +50,8 @@ import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.SoleClaims;
 import org.chainmail.relay.store.SuccessorClaims;
 import org.chainmail.relay.timing.Timings;
+import org.chainmail.relay.trace.Step;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
@@ -86,7 +86,7 @@ final class Sequencer {
   private final Queue<Batch.Proposal> underWay = new ConcurrentLinkedQueue<>();
   private final Pace pace;
   private final Timer waits;
- private final Trace trace;
+  private final Trace trace;
 
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicBoolean hurried = new AtomicBoolean();
@@ -120,7 +120,7 @@ final class Sequencer {
       Contention.Policy policy,
       SpaceCheck space,
       MeterRegistry meters,
- Trace trace,
+      Trace trace,
       Consumer<Throwable> onFailure) {
     waits = Timings.queueWait(meters, "sequencer");
     this.trace = trace;
@@ -439,7 +439,7 @@ final class Sequencer {
     }
     inFlight.incrementAndGet();
     long startNanos = scheduler.nanoTime();
- trace.stampAt(startNanos, Step.PROPOSED, submitted.traceKeys());
+    trace.stampAt(startNanos, Step.PROPOSED, submitted.traceKeys());
     CompletableFuture<Void> done =
         submitted
             .submit(replica, term, lastProposal, underWay)

@@ -1,7 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.store.Landed;
-import org.chainmail.relay.trace.Step;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -35,11 +33,13 @@ import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Upkeep;
 import org.chainmail.relay.store.WrapPurge;
+import org.chainmail.relay.trace.Step;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
@@ -303,7 +303,7 @@ final class Shard implements ShardMachine {
   }
 
   private void apply(long position, ParsedCommand command) {
- long beganNanos = scheduler.nanoTime();
+    long beganNanos = scheduler.nanoTime();
     Transaction.Outcome outcome =
         Transaction.apply(store, position, List.of(command), services.directory()::losesItsWraps);
     long now = scheduler.nanoTime();
@@ -377,7 +377,7 @@ final class Shard implements ShardMachine {
             services.policy(),
             this::refusalOf,
             services.meters(),
- services.trace(),
+            services.trace(),
             this::onFailure);
 
     leadership =

@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.relay.timing.Timings;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.monitor.Monitor;
 
@@ -34,7 +34,7 @@ public record ShardServices(
     Budgets budgets,
     Contention.Policy policy,
     MeterRegistry meters,
- Trace trace,
+    Trace trace,
     Consumer<Throwable> onFatal,
     Optional<FileBucket> files) {
   /**
@@ -66,7 +66,7 @@ public record ShardServices(
         new Budgets(Long.MAX_VALUE),
         policy,
         Monitor.newRegistry(Timings.collectorPauses()),
- Trace.unread(),
+        Trace.unread(),
         _ -> {},
         Optional.empty());
   }

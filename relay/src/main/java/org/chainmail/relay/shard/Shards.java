@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.trace.Step;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Salvaged;
+import org.chainmail.relay.trace.Step;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.witness.LastHeads;
 
@@ -86,7 +86,7 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     }
     Certificate device = Certificate.decode(request.getCertificate().toByteArray());
     DeviceFrame frame = request.getFrame();
- services.trace().stamp(Step.REACHED_LEADER, frame.getAppend().getEntriesList());
+    services.trace().stamp(Step.REACHED_LEADER, frame.getAppend().getEntriesList());
     if (frame.getAppend().getQuiet()) {
       whereabouts.waking.onQuiet(frame.getAppend());
     }

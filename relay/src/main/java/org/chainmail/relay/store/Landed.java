@@ -1,12 +1,12 @@
 package org.chainmail.relay.store;
 
-import java.util.ArrayList;
-import org.chainmail.relay.trace.TraceKeys;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
+import org.chainmail.relay.trace.TraceKeys;
 import org.chainmail.wire.relay.Wrap;
 
 /**

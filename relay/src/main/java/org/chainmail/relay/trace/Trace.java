@@ -3,9 +3,9 @@ package org.chainmail.relay.trace;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.chainmail.wire.relay.Append;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Append;
 import org.jspecify.annotations.Nullable;
 
 /**

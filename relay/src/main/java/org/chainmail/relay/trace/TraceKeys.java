@@ -6,9 +6,9 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.protocol.Ed25519;
 
 /**
  * An entry is traced under the first eight bytes of its signature. Every process on its way has

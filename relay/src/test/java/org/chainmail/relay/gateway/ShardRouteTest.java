@@ -2,7 +2,6 @@ package org.chainmail.relay.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.trace.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,13 @@ class ShardRouteTest {
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Sessions sessions = new Sessions(cluster);
   private final GatewayLoops loops =
-      new GatewayLoops(new EmbeddedChannel().eventLoop(), _ -> route(), 1, new Random(1), meters, Trace.unread());
+      new GatewayLoops(
+          new EmbeddedChannel().eventLoop(),
+          _ -> route(),
+          1,
+          new Random(1),
+          meters,
+          Trace.unread());
   private final Spares spares =
       new Spares(cluster, sessions, new Shedding(loops, Random::new), 1, meters);
   private final ShardRoute route =

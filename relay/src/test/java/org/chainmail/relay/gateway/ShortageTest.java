@@ -3,7 +3,6 @@ package org.chainmail.relay.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -26,6 +25,7 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.peer.Push;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.ActiveLevel;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -53,7 +53,13 @@ class ShortageTest {
     var meters = new SimpleMeterRegistry();
     var turnstiles = new Turnstiles(0, _ -> null, channel.eventLoop().ticker(), meters);
     loop =
-        new GatewayLoop(channel.eventLoop(), new SessionTable<>(0, 0), turnstiles, 1 << 20, meters, Trace.unread());
+        new GatewayLoop(
+            channel.eventLoop(),
+            new SessionTable<>(0, 0),
+            turnstiles,
+            1 << 20,
+            meters,
+            Trace.unread());
     Connection.over(channel, this::admit);
     channel.pipeline().addLast(new Tap());
   }

@@ -2,7 +2,6 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -47,6 +46,7 @@ import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Failure;
@@ -97,7 +97,8 @@ class DraftsTest implements Replica {
             Contention.Policy.OFFERS,
             _ -> Optional.empty(),
             new SimpleMeterRegistry(),
-Trace.unread(), _ -> {});
+            Trace.unread(),
+            _ -> {});
   }
 
   @AfterEach
@@ -143,7 +144,8 @@ Trace.unread(), _ -> {});
             new Budgets(Long.MAX_VALUE),
             Contention.Policy.OFFERS,
             new SimpleMeterRegistry(),
-Trace.unread(), Throwable::printStackTrace,
+            Trace.unread(),
+            Throwable::printStackTrace,
             Optional.empty());
     try (Shards shards = new Shards(services);
         ShardMachine leader = shards.open(0, folder.resolve("store"), this)) {

@@ -3,7 +3,6 @@ package org.chainmail.relay.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +47,7 @@ import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
@@ -87,7 +87,8 @@ class OverloadTest {
                 new Budgets(Long.MAX_VALUE),
                 Contention.Policy.OFFERS,
                 new SimpleMeterRegistry(),
-Trace.unread(), Throwable::printStackTrace,
+                Trace.unread(),
+                Throwable::printStackTrace,
                 Optional.empty()));
     leader = shards.open(0, folder, new HeldReplica(barrier, output -> gate.execute(output)));
     Entry founding = staff.founding(List.of("alice", "bob"));

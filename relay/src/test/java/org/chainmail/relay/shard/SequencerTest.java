@@ -2,7 +2,6 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -37,6 +36,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Assertions;
@@ -155,7 +155,8 @@ class SequencerTest {
               Contention.Policy.OFFERS,
               _ -> Optional.empty(),
               new SimpleMeterRegistry(),
-Trace.unread(), Assertions::fail);
+              Trace.unread(),
+              Assertions::fail);
     }
 
     ChainState run() {

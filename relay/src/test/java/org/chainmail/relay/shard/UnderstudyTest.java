@@ -2,7 +2,6 @@ package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.chainmail.relay.trace.Trace;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.wire.directory.DirectoryState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +34,9 @@ class UnderstudyTest {
                     new DataDisk(() -> Long.MAX_VALUE, 0),
                     new Budgets(1),
                     Contention.Policy.OFFERS,
-                    meters, Trace.unread(), Throwable::printStackTrace,
+                    meters,
+                    Trace.unread(),
+                    Throwable::printStackTrace,
                     Optional.empty()),
                 data.resolve("rehearsal"))) {
 

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim.servers;
 
-import org.chainmail.relay.trace.Trace;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -31,6 +30,7 @@ import org.chainmail.relay.shard.Shards;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.relay.trace.Trace;
 import org.chainmail.relay.waking.PhoneWaking;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,8 @@ public final class SimulatedNode implements Program {
                 new DataDisk(() -> fullDisks > 0 ? FLOOR_BYTES - 1 : FREE_BYTES, FLOOR_BYTES),
                 new Budgets(Long.MAX_VALUE),
                 Contention.Policy.OFFERS,
-                meters, Trace.unread(),
+                meters,
+                Trace.unread(),
                 cluster::fail,
                 files));
     Gateway gateway =
@@ -113,7 +114,8 @@ public final class SimulatedNode implements Program {
             scheduler,
             MOST_CONNECTIONS,
             MOST_UNSENT_BYTES,
-            meters, Trace.unread(),
+            meters,
+            Trace.unread(),
             files);
     shards.wakePhonesThrough(
         PhoneWaking.start(mirror.directory(), relay.authority().paging().from(machine), scheduler));

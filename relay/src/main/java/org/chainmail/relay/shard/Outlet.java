@@ -3,20 +3,21 @@ package org.chainmail.relay.shard;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.relay.peer.PeerMessage;
-import org.chainmail.relay.trace.Step;
-import org.chainmail.relay.trace.Trace;
 
 /** How a shard's leader sends to other nodes. See {@link Replica#show}. */
 record Outlet(Cluster cluster, Replica replica) {
   /** Leaves once the witnesses have all that the shard has applied, or never if the lead ends. */
   void send(String node, PeerMessage message) {
-    replica.show(message.getSerializedSize(), () -> cluster.send(node, message));
+    send(node, message, () -> {});
   }
 
-  /** Call it just before sending the pushes of those entries. */
-  void stampPushes(Trace trace, long[] keys) {
-    trace.stamp(Step.APPLIED, keys);
-    replica.show(0, () -> trace.stamp(Step.WITNESSED, keys));
+  void send(String node, PeerMessage message, Runnable asItLeaves) {
+    replica.show(
+        message.getSerializedSize(),
+        () -> {
+          asItLeaves.run();
+          cluster.send(node, message);
+        });
   }
 
   /** Only for what tells of nothing that is saved. It may overtake the rest. */

@@ -162,15 +162,15 @@ final class Publisher {
     if (toAll) {
       cursorsSentNanos = now;
     }
-    outlet.stampPushes(services.trace(), Landed.traceKeys(landed));
-    services.cluster().writeAfter(() -> sendToFollowers(dispatch, toAll));
+    Runnable witnessed = services.trace().onApplied(Landed.traceKeys(landed));
+    services.cluster().writeAfter(() -> sendToFollowers(dispatch, toAll, witnessed));
     notes.forEach(Runnable::run); // A ward's takes as long as the rest, and nobody waits for it.
   }
 
-  private void sendToFollowers(Dispatch dispatch, boolean toAll) {
+  private void sendToFollowers(Dispatch dispatch, boolean toAll, Runnable witnessed) {
     for (String gateway : followers) {
       if (toAll || dispatch.concerns(gateway)) {
-        outlet.send(gateway, dispatch.messageFor(gateway, shard, position));
+        outlet.send(gateway, dispatch.messageFor(gateway, shard, position), witnessed);
       }
     }
   }

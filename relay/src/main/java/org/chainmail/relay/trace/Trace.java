@@ -2,6 +2,7 @@ package org.chainmail.relay.trace;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -62,6 +63,17 @@ public final class Trace {
 
   public void stampAt(long nanos, Step step, long[] keys) {
     add(step, keys, nanos, 0, null);
+  }
+
+  /** Gives what to run as each of their pushes leaves. Only the first is stamped. */
+  public Runnable onApplied(long[] keys) {
+    stamp(Step.APPLIED, keys);
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    return () -> {
+      if (!hasLeft.getAndSet(true)) {
+        stamp(Step.WITNESSED, keys);
+      }
+    };
   }
 
   public void onWritten(@Nullable Unwritten pushes, long recipientPrint) {

@@ -182,6 +182,7 @@ final class Lodger {
 
   private Set<String> keepersOf(Open each) {
     return links.all().stream()
+        .filter(WitnessLink::isHeard) // Until then, its address may lead to another witness.
         .filter(
             link -> link.keeps(each.revision) || isLodgedByAnother(each.request, link.address()))
         .map(WitnessLink::address)

@@ -17,12 +17,17 @@ import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.UnlessRevoked;
 import org.chainmail.wire.transport.WebSocketClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a node linked to every listed witness. For one event loop, but for {@link #reach}. */
 final class WitnessLinks implements WitnessLink.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessLinks.class);
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
 
   /** Longer than a witness takes to restart. */
@@ -43,6 +48,8 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Continuity continuity = new Continuity();
   private final Map<String, Integer> silentTicks = new HashMap<>();
   private final CountedWitnesses counted;
+  private final WitnessNames names;
+  private final Set<String> misleading = new HashSet<>();
   private int ticksUntilDial;
   private volatile Reach reach;
 
@@ -54,6 +61,7 @@ final class WitnessLinks implements WitnessLink.Listener {
     this.words = words;
     this.onNews = onNews;
     counted = new CountedWitnesses(mirror);
+    names = new WitnessNames(() -> mirror.listedWitnesses().orElse(List.of()));
     client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
     reach = survey();
   }
@@ -75,8 +83,9 @@ final class WitnessLinks implements WitnessLink.Listener {
 
   void tick(Predicate<WitnessLink> pinged) {
     List<String> listed = counted.all();
+    names.retain(listed);
     for (WitnessLink link : all()) {
-      if (listed.contains(link.address())) {
+      if (link.isHeard() ? names.counts(link.address()) : listed.contains(link.address())) {
         link.onTick(pinged.test(link));
       } else { // No restart will ask it, so its answers must not count.
         link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
@@ -128,7 +137,7 @@ final class WitnessLinks implements WitnessLink.Listener {
                 HostAndPort.fromString(address),
                 identity.signer(),
                 Route.DIRECT,
-                UnlessRevoked.opening(mirror.directory()::isRevoked, link::open))
+                UnlessRevoked.opening(mirror.directory()::isRevoked, opened -> open(link, opened)))
             .whenCompleteAsync(
                 (connection, _) -> {
                   if (connection == null) {
@@ -137,6 +146,22 @@ final class WitnessLinks implements WitnessLink.Listener {
                   }
                 },
                 loop);
+  }
+
+  private FrameHandler open(WitnessLink link, Connection opened) {
+    FrameHandler handler = link.open(opened);
+    String address = link.address();
+    Optional<String> refusal =
+        link.hasEnded() ? Optional.empty() : names.admit(address, opened.server().node());
+    if (refusal.isPresent()) {
+      if (misleading.add(address)) {
+        LOG.error("Not counting the witness at {}: {}", address, refusal.get());
+      }
+      link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, refusal.get()));
+    } else {
+      misleading.remove(address);
+    }
+    return handler;
   }
 
   @Override

@@ -369,6 +369,24 @@ class WitnessedPositionsTest {
     await().atMost(PATIENCE).until(() -> pings.get() > 20);
   }
 
+  @Test
+  void aWitnessThatAnswersAtTwoAddressesCountsOnce(@TempDir Path folder) throws IOException {
+    list(witnesses, folder);
+    Identity twice = authority.newIdentity(Role.WITNESS, "w1");
+    for (int number : List.of(1, 2)) {
+      var server = serve(number, twice, new LinkedBlockingQueue<>());
+      parts.register(server::close);
+    }
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> hangUps.get() > 1 || node.canLodge(allThree()));
+
+    assertThat(node.lodge(CLUSTER, Map.of(0, NEAR), allThree()).join()).isFalse();
+    assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
+
+    startWitness(0);
+    await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join());
+  }
+
   private WitnessedPositions nodeWithThreeWitnesses(Path folder) throws IOException {
     list(witnesses, folder);
     for (int number = 0; number < 3; number++) {

@@ -35,6 +35,7 @@ class ToolsTourIT {
               options(
                   "bench",
                   "worker-threads worker-jvm worker-cpus history-changes reading browsers"),
+              options("bench", "pin noisy-hosts no-stalls slow-syncs cut-lag"),
               options("bench", "regional keep-hot vanish hostile hostile-delay hostile-kind"))
           .flatMap(it -> it)
           .toList();
@@ -92,7 +93,7 @@ class ToolsTourIT {
     String address = "127.0.0.1:" + Ports.freeBlock(1);
     Typed bench =
         tour.start(
-            "bench smoke.json --scale 0.5 --rate-factor 0.5 --history-cap 20 --no-rehearsal --json-out run.json --dir cluster --light --victim w3 --slow-at 3 --return-at 4 --workers 1 --listen "
+            "bench smoke.json --scale 0.5 --rate-factor 0.5 --history-cap 20 --no-rehearsal --json-out run.json --dir cluster --light --victim w3 --slow-at 3 --slow-share 0.5 --return-at 4 --workers 1 --listen "
                 + address);
     tour.run("bench-worker --dir cluster --processes 1 --allow-starved --coordinator " + address);
     var _ = bench.exitStatus();

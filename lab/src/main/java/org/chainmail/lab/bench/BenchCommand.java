@@ -9,8 +9,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.RunPlan;
@@ -154,6 +156,7 @@ public final class BenchCommand implements Callable<Integer> {
     LocalCluster cluster = own.create(unplaced.population().devices(), sites != null);
     fresh = cluster;
     try {
+      own.fitHosts(cluster);
       if (sites != null) {
         var _ = new SiteWiring(sites, cluster, network);
       }
@@ -179,6 +182,7 @@ public final class BenchCommand implements Callable<Integer> {
           option.longestName() + " shapes a fresh cluster, so it cannot go with --dir");
     }
     faults.check(dir == null && sites != null);
+    own.hosts.check();
     if (jsonOut != null) {
       // Found out now, and not after the run.
       Files.newOutputStream(jsonOut, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
@@ -201,6 +205,7 @@ public final class BenchCommand implements Callable<Integer> {
             .setWorkers(size)
             .setShards(cluster.awaitReady().getShardsCount())
             .setRehearsed(rehearsed)
+            .addAllConditions(own.hosts.describe())
             .setWitnessed(!cluster.witnesses().isEmpty());
     if (sites != null) {
       placing.addAllSiteRoundTripsMs(sites.roundTripsMs());
@@ -208,7 +213,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
     RunPlan run = place(unplaced, placing, cluster);
     HostAndPort address = listen != null ? listen : HostAndPort.fromParts(LOOPBACK, 0);
-    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    ExecutorService troublemakers = Executors.newCachedThreadPool();
     // The servers on this machine need their half of it.
     int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     try (Crew crew =
@@ -234,15 +239,17 @@ public final class BenchCommand implements Callable<Integer> {
                 place(Rehearsal.before(run, size), placing, cluster), cluster, crew, console)
             .rehearse();
       }
-      Results results =
-          new Coordinator(run, cluster, crew, console)
-              .conduct(faults.plan(cluster, network, timer, console));
+      Consumer<LongSupplier> trouble =
+          own.hosts
+              .plan(cluster, run.workload(), faults.victims(), troublemakers, console)
+              .andThen(faults.plan(cluster, network, troublemakers, console));
+      Results results = new Coordinator(run, cluster, crew, console).conduct(trouble);
       crew.dismiss();
       JsonNode report = Report.of(results);
       publish(report);
       return Report.isFailure(report) ? 1 : 0;
     } finally {
-      timer.shutdownNow();
+      troublemakers.shutdownNow();
     }
   }
 

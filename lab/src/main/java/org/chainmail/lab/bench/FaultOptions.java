@@ -3,12 +3,12 @@ package org.chainmail.lab.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -26,6 +26,8 @@ final class FaultOptions {
   private static final String LEADERS_ZONE = "leader-zone";
   private static final String LEADING_AUTHORITY = "leading-authority";
   private static final String KINDS = "--kill-at, --freeze-at, --slow-at or --cut-at";
+  private static final long STUTTER_MICROS = 80_000;
+  private static final double USUAL_SLOW_SHARE = 0.75;
 
   @Option(
       names = "--kill-at",
@@ -42,8 +44,14 @@ final class FaultOptions {
   @Option(
       names = "--slow-at",
       paramLabel = "S",
-      description = "Stops them for 60 ms of every 80 instead.")
+      description = "Stops them for a part of every 80 ms instead.")
   @Nullable Double slowAt;
+
+  @Option(
+      names = "--slow-share",
+      paramLabel = "SHARE",
+      description = "That part. Default: " + USUAL_SLOW_SHARE + ".")
+  double slowShare = USUAL_SLOW_SHARE;
 
   @Option(
       names = "--cut-at",
@@ -52,6 +60,12 @@ final class FaultOptions {
           "Cuts them off instead, in silence, from all other servers and all devices."
               + " Needs --sites and --return-at.")
   @Nullable Double cutAt;
+
+  @Option(
+      names = "--cut-lag",
+      paramLabel = "S",
+      description = "The servers of zone z3 hear from them for this much longer.")
+  double cutLag;
 
   @Option(names = "--return-at", paramLabel = "S", description = "Brings them back.")
   @Nullable Double returnAt;
@@ -79,6 +93,13 @@ final class FaultOptions {
     }
     if (cutAt != null && (!canCut || returnAt == null)) {
       throw new BenchException("--cut-at needs --return-at, and a fresh cluster with --sites");
+    }
+    if (cutLag != 0
+        && !(cutAt != null && returnAt != null && cutLag > 0 && cutAt + cutLag < returnAt)) {
+      throw new BenchException("--cut-lag needs --cut-at, and must be shorter than the cut");
+    }
+    if (slowShare != USUAL_SLOW_SHARE && !(slowAt != null && slowShare > 0 && slowShare < 1)) {
+      throw new BenchException("--slow-share needs --slow-at, and must be between 0 and 1");
     }
   }
 
@@ -131,60 +152,78 @@ final class FaultOptions {
     return zone.isEmpty() ? List.of(cluster.server(name)) : zone;
   }
 
-  private record Outage(String name, Runnable begin, Runnable end) {}
-
-  private Outage outageOf(
-      Server victim, LocalCluster cluster, ProxyNetwork network, ScheduledExecutorService timer) {
-    if (!victim.isUp()) {
-      throw new BenchException(
-          victim + " is not running on this machine, so fail it from its own host");
-    }
-    if (slowAt != null) {
-      Stutter stutter = new Stutter(victim.pid().orElseThrow());
-      return new Outage("slow", () -> stutter.start(timer), stutter::end);
-    }
-    if (cutAt != null) {
-      List<String> others =
-          cluster.servers().stream().filter(it -> !victims.contains(it)).map(Server::name).toList();
-      return new Outage(
-          "cut off",
-          () -> network.cut(victim.name(), others),
-          () -> network.mend(victim.name(), others));
-    }
-    return killAt != null
-        ? new Outage("down", victim::kill, victim::start)
-        : new Outage("frozen", victim::pause, victim::resume);
+  List<Server> victims() {
+    return victims;
   }
 
   /** What to start with the run's clock, for the victims of {@link #markHit}. */
   Consumer<LongSupplier> plan(
-      LocalCluster cluster, ProxyNetwork network, ScheduledExecutorService timer, Console console) {
-    Consumer<LongSupplier> all = _ -> {};
-    for (double failAt : failureTimes()) {
-      for (Server victim : victims) {
-        Outage outage = outageOf(victim, cluster, network, timer);
-        all =
-            all.andThen(
-                clock -> {
-                  // A kill waits for its process to end, which must not put off the next one.
-                  BiConsumer<Double, Runnable> at =
-                      (second, action) -> {
-                        var _ =
-                            timer.schedule(
-                                () -> Thread.ofPlatform().start(action),
-                                micros(second) - clock.getAsLong(),
-                                TimeUnit.MICROSECONDS);
-                      };
-                  at.accept(failAt, outage.begin);
-                  at.accept(failAt, () -> console.say(victim + " is " + outage.name));
-                  if (returnAt != null) {
-                    at.accept(returnAt, outage.end);
-                    at.accept(returnAt, () -> console.say(victim + " returns"));
-                  }
-                });
+      LocalCluster cluster, ProxyNetwork network, ExecutorService threads, Console console) {
+    if (failureTimes().isEmpty()) {
+      return _ -> {};
+    }
+    for (Server victim : victims) {
+      if (!victim.isUp()) {
+        throw new BenchException(
+            victim + " is not running on this machine, so fail it from its own host");
       }
     }
-    return all;
+    return clock -> {
+      Timetable times = new Timetable(clock, threads);
+      for (Server victim : victims) {
+        String state = fail(victim, cluster, network, times);
+        times.at(failureTimes().getFirst(), () -> console.say(victim + " is " + state));
+        times.at(returnAt, () -> console.say(victim + " returns"));
+      }
+    };
+  }
+
+  /** Each step has a thread, since a kill waits for its process to end. */
+  private record Timetable(LongSupplier clock, ExecutorService threads) {
+    void at(@Nullable Double second, Runnable step) {
+      if (second == null) {
+        return;
+      }
+      threads.execute(
+          () -> {
+            try {
+              TimeUnit.MICROSECONDS.sleep(micros(second) - clock.getAsLong());
+              step.run();
+            } catch (InterruptedException _) {
+              // The run is over.
+            }
+          });
+    }
+  }
+
+  /** Sets one victim's outage and its end going, and gives a word for it. */
+  private String fail(Server victim, LocalCluster cluster, ProxyNetwork network, Timetable times) {
+    if (slowAt != null) {
+      Pauser.start(victim, stutter(slowAt), times.clock, times.threads);
+      return "slow";
+    }
+    if (cutAt != null) {
+      for (Server other : cluster.servers()) {
+        if (!victims.contains(other)) {
+          List<String> peer = List.of(other.name());
+          double lag = Sites.of(other) == Sites.COUNT - 1 ? cutLag : 0;
+          times.at(cutAt + lag, () -> network.cut(victim.name(), peer));
+          times.at(returnAt, () -> network.mend(victim.name(), peer));
+        }
+      }
+      return "cut off";
+    }
+    times.at(killAt, victim::kill);
+    times.at(freezeAt, victim::pause);
+    times.at(returnAt, killAt != null ? victim::start : victim::resume);
+    return killAt != null ? "down" : "frozen";
+  }
+
+  private Stream<Pause> stutter(double fromSecond) {
+    long end = returnAt == null ? Long.MAX_VALUE : micros(returnAt);
+    long stopped = (long) (slowShare * STUTTER_MICROS);
+    return LongStream.iterate(micros(fromSecond), at -> at < end, at -> at + STUTTER_MICROS)
+        .mapToObj(at -> new Pause(at, Math.min(end, at + stopped)));
   }
 
   private static long micros(double seconds) {

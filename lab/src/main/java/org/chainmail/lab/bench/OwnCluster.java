@@ -8,8 +8,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.Launch;
@@ -18,9 +20,11 @@ import org.chainmail.cluster.Server;
 import org.chainmail.lab.sites.SiteWiring;
 import org.chainmail.lab.sites.Sites;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The fresh cluster that a run makes for itself, unless it is given one. */
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields in.
 final class OwnCluster {
   private static final int LEAST_NODES = 3;
 
@@ -92,6 +96,14 @@ final class OwnCluster {
   @Nullable String witnessCpus;
 
   @Option(
+      names = "--pin",
+      paramLabel = "NAME=LIST",
+      description = "Pins one server instead, as in n1=0-1. Repeatable.")
+  Map<String, String> pins = new LinkedHashMap<>();
+
+  @Mixin HostOptions hosts;
+
+  @Option(
       names = "--keep",
       paramLabel = "D",
       description = "Makes the cluster in this new folder, and leaves the folder and its logs.")
@@ -122,6 +134,16 @@ final class OwnCluster {
     cluster.nodes().forEach(node -> node.launchWith(node.launch().withWholeHeap()));
     launchWith(cluster.witnesses(), WITNESS_MEMORY_PERCENT, witnessJvm, witnessCpus);
     return cluster;
+  }
+
+  /** Apart from {@link #create}, so that the folder is disposed of if this fails. */
+  void fitHosts(LocalCluster cluster) throws IOException {
+    pins.forEach(
+        (name, cpus) -> {
+          Server server = cluster.server(name);
+          server.launchWith(server.launch().withCpus(cpus));
+        });
+    hosts.fit(cluster);
   }
 
   /** Kills the servers, and deletes the folder unless it is to be kept. It may be called again. */

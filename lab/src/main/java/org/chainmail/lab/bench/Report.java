@@ -256,6 +256,7 @@ final class Report {
         results.run().assignment().getLight()
             ? "This run was light: at time 0 the relay held no wraps, and the witness no heads."
             : "At time 0 the relay held a wrap for each device, and the witness each head.");
+    results.run().assignment().getConditionsList().forEach(method::add);
     if (results.run().assignment().getRehearsed()) {
       method.add(
           "An untimed rehearsal with other users came first, on the same workers and servers.");

@@ -21,7 +21,8 @@ public enum Draws {
   MISBEHAVIOUR,
   READING,
   BROWSERS,
-  REGIONS;
+  REGIONS,
+  NOISE;
 
   @SuppressWarnings("EnumOrdinal") // Add new streams at the end, or every schedule changes.
   public SplittableRandom of(long seed, long number) {

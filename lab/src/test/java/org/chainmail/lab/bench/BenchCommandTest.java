@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.workload.Workloads;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BenchCommandTest {
   private static final String SMOKE = Workloads.FOLDER.resolve("smoke.json").toString();
@@ -66,5 +69,23 @@ class BenchCommandTest {
 
     assertThat(run.status()).isEqualTo(2);
     assertThat(run.output()).contains("--nodes shapes a fresh cluster");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "--noisy-hosts=1 --dir=somewhere | --noisy-hosts shapes a fresh cluster",
+        "--no-stalls | --no-stalls needs --noisy-hosts",
+        "--slow-syncs=-1 | --slow-syncs must be from 0",
+        "--slow-at=1 --slow-share=1 | must be between 0 and 1",
+        "--slow-share=0.4 | --slow-share needs --slow-at",
+        "--sites=1,1,1 --cut-at=1 --return-at=2 --cut-lag=1 | must be shorter than the cut"
+      })
+  void troubleThatCannotBeMadeIsRefused(String options, String complaint) {
+    BenchRun run = BenchRun.of(ObjectArrays.concat(SMOKE, options.split(" ", -1)));
+
+    assertThat(run.status()).isNotZero();
+    assertThat(run.output()).contains(complaint);
   }
 }

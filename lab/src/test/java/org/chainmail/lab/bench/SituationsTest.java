@@ -80,15 +80,21 @@ class SituationsTest {
     assertThat(report.at("/checked/removals").asLong()).isPositive();
   }
 
+  private JsonNode steadyFor(int seconds, String... options) throws IOException {
+    return finished(
+        "failover",
+        List.of(
+            "'users': 30, 'membership': [], 'churn': {'per_s': 0, 'away_s': [[0, 0, 1]]}",
+            kind(60, 3, 0),
+            "'phases': [%s]".formatted(phase(seconds, 50))),
+        options);
+  }
+
   @Test
   void twoSitesGoOnWhileTheLeadersIsCutOff() throws IOException {
     JsonNode report =
-        finished(
-            "failover",
-            List.of(
-                "'users': 30, 'membership': [], 'churn': {'per_s': 0, 'away_s': [[0, 0, 1]]}",
-                kind(60, 3, 0),
-                "'phases': [%s]".formatted(phase(4, 50))),
+        steadyFor(
+            4,
             "--sites=40,50,60",
             "--regional=0.9",
             "--victim=leader-zone",
@@ -102,16 +108,35 @@ class SituationsTest {
 
   @Test
   void killedNodesDevicesAndShardsGoOnWithoutIt() throws IOException {
-    JsonNode report =
-        finished(
-            "failover",
-            List.of(
-                "'users': 30, 'membership': [], 'churn': {'per_s': 0, 'away_s': [[0, 0, 1]]}",
-                kind(60, 3, 0),
-                "'phases': [%s]".formatted(phase(3, 50))),
-            "--nodes=3",
-            "--kill-at=1");
+    JsonNode report = steadyFor(3, "--nodes=3", "--kill-at=1");
 
     assertThat(report.at("/delivery_hit/count").asLong()).isPositive();
+  }
+
+  // The times below are floors, which a busy machine can only raise.
+
+  @Test
+  void everySendWaitsForASlowSync() throws IOException {
+    JsonNode report = steadyFor(3, "--nodes=1", "--slow-syncs=300");
+
+    assertThat(report.at("/saved/p50_ms").asDouble()).isGreaterThan(300);
+    assertThat(report.get("method").toString()).contains("300.0 ms slower");
+  }
+
+  @Test
+  void sendsWaitOutTheStallOfANoisyHost() throws IOException {
+    JsonNode report = steadyFor(6, "--nodes=1", "--witnesses=0", "--noisy-hosts=1");
+
+    assertThat(report.get("longest_stall_ms").asDouble()).isGreaterThan(500);
+    assertThat(report.get("method").toString()).contains("noisy hosts, with seed 1");
+  }
+
+  @Test
+  void slowNodeHoldsUpSendsAndThenReturns() throws IOException {
+    JsonNode report =
+        steadyFor(3, "--nodes=1", "--slow-at=0", "--slow-share=0.95", "--return-at=3");
+
+    // Half of the sends meet a stop with over 35 ms left, and their links take 18.
+    assertThat(report.at("/saved/p50_ms").asDouble()).isGreaterThan(50);
   }
 }

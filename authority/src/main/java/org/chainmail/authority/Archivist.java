@@ -34,7 +34,7 @@ final class Archivist {
 
   Optional<RevocationArchive> due(DirectoryState directory, long nowMillis) {
     int next = (int) (directory.archivedCount() / ITEMS);
-    return directory.level().isAtLeast(Level.TWO)
+    return directory.level().isAtLeast(Level.FLOOR)
             && next < filledAtMillis.size()
             && nowMillis - filledAtMillis.get(next) >= AGE.toMillis()
         ? Optional.of(directory.nextArchive((next + 1L) * ITEMS))

@@ -597,9 +597,6 @@ public final class Authority implements AutoCloseable {
   /** The authority cannot see a ward, so it cannot check that the user is an admin there. */
   public void confirmAdmin(ConversationId conversation, UserId admin) throws IOException {
     synchronized (ledger) {
-      if (directory.level().isBelow(Level.TWO)) {
-        throw new AuthorityRefusal("confirming an admin needs feature level 2");
-      }
       if (directory.staff().find(admin.name()).filter(it -> !it.left()).isEmpty()) {
         throw new AuthorityRefusal(admin + " is not on the staff");
       }

@@ -21,7 +21,6 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -29,7 +28,6 @@ import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryState;
-import org.chainmail.wire.directory.Scope;
 import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.identity.Issuer;
 import org.slf4j.Logger;
@@ -313,12 +311,6 @@ final class Certifier {
     Vetting.check(claims);
     for (Certificate.Claims each : claims) {
       registrar.checkSubject(each.subject());
-    }
-    // The servers of 0.4.0 would let such an operator do everything.
-    if (directory.level().isBelow(Level.TWO)
-        && claims.stream()
-            .anyMatch(it -> it.role() == Role.OPERATOR && !Scope.of(it).contains(Scope.ALL))) {
-      throw new AuthorityRefusal("scopes need feature level 2");
     }
     return claims.parallelStream().map(issuer::certify).toList();
   }

@@ -101,6 +101,7 @@ final class Desk {
     }
     requireInGoodStanding(peer);
     powers.require(request, peer);
+    levels.requireFloorFor(request);
     if (Hearsay.isIn(request)) {
       authority.hearsay().take(request, peer);
       fellows.passOn(request, peer);

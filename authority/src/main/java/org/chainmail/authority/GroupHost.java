@@ -25,7 +25,6 @@ import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -243,12 +242,10 @@ final class GroupHost implements Service, Fellows {
 
   private Levels.Server describe(String name, ReplicaStatus.State state) {
     NodeStatus host = group.statusOf(name);
-    // A host of 0.5.0 does not say.
-    int supported = Math.max(host.getSupportedLevel(), Level.TWO.number());
     return Levels.Server.newBuilder()
         .setName(name)
         .setRelease(host.getRelease())
-        .setSupported(state == ReplicaStatus.State.DOWN ? 0 : supported)
+        .setSupported(state == ReplicaStatus.State.DOWN ? 0 : host.getSupportedLevel())
         .setHost(
             switch (state) {
               case LEADER -> Levels.Server.Host.LEADS;

@@ -20,7 +20,6 @@ import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Legacy;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
@@ -125,9 +124,9 @@ public final class KeyReplacement {
               + file
               + " names. Use the present key, and the largest 'directory' file");
     }
-    if (now.level().isBelow(Level.TWO)) {
-      throw new AuthorityRefusal(
-          "replacing the key needs feature level 2. See 'chainmail cluster level'");
+    Optional<String> tooLow = now.level().whyTooLow();
+    if (tooLow.isPresent()) {
+      throw new AuthorityRefusal(tooLow.get());
     }
     if (!RootKey.of(orders.root).key().equals(rootNaming.certificate())) {
       throw new AuthorityRefusal(

@@ -4,16 +4,20 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.AuthorityRequest.KindCase;
 import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.GetLevels;
 import org.chainmail.wire.authority.Levels;
@@ -29,8 +33,19 @@ final class LevelDesk {
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
   private static final int RELEASE_CHARS = 40;
 
-  private record Heard(
-      Certificate server, Levels.Server said, List<String> oldPrograms, long atNanos) {}
+  /** Revoking is among them, since a server that is gone for good holds the level down. */
+  private static final Set<KindCase> BELOW_THE_FLOOR =
+      EnumSet.of(
+          KindCase.FOLLOW,
+          KindCase.RENEW_TLS,
+          KindCase.HAND_BACK,
+          KindCase.LEVELS,
+          KindCase.RAISE_LEVEL,
+          KindCase.CERTIFICATES_OF,
+          KindCase.PERSON,
+          KindCase.REVOKE);
+
+  private record Heard(Certificate server, Levels.Server said, long atNanos) {}
 
   private final Authority authority;
   private final Fellows fellows;
@@ -55,12 +70,17 @@ final class LevelDesk {
         following.put(
             caller,
             new Heard(
-                server,
-                describe(server.subject().name(), release, supported),
-                follow.getOldProgramsList(),
-                System.nanoTime()));
+                server, describe(server.subject().name(), release, supported), System.nanoTime()));
       }
       notifyAll();
+    }
+  }
+
+  /** Below the floor, the authority does only what the rise needs. */
+  void requireFloorFor(AuthorityRequest request) throws AuthorityRefusal {
+    Optional<String> tooLow = authority.directory().level().whyTooLow();
+    if (tooLow.isPresent() && !BELOW_THE_FLOOR.contains(request.getKindCase())) {
+      throw new AuthorityRefusal(tooLow.get());
     }
   }
 
@@ -74,13 +94,6 @@ final class LevelDesk {
     return Levels.newBuilder()
         .setActive(authority.directory().level().number())
         .addAllServers(servers(heard))
-        .addAllOldPrograms(
-            heard.stream()
-                .flatMap(it -> it.oldPrograms.stream())
-                .distinct()
-                .sorted()
-                .limit(LevelSupport.USERS_NAMED)
-                .toList())
         .addAllDevices(authority.hearsay().levels.stragglers())
         .build();
   }
@@ -100,10 +113,6 @@ final class LevelDesk {
     if (!obstacles.isEmpty()) {
       throw new AuthorityRefusal(
           "nothing was changed, because " + String.join(", and ", obstacles));
-    }
-    Optional<String> oldPrograms = support.oldPrograms();
-    if (oldPrograms.isPresent()) {
-      throw new AuthorityRefusal("nothing was changed. " + oldPrograms.get());
     }
     if (support.devicesBelow(wanted) > order.getMostShutOut()) {
       throw new AuthorityRefusal(

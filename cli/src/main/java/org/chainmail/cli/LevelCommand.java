@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.consensus.admin.ClusterStatus;
-import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -39,7 +38,7 @@ final class LevelCommand extends AuthorityAction {
     if (mostShutOut < 0 || (mostShutOut > 0 && number == null)) {
       throw misuse("--shut-out takes a number from 0 up, and goes with a LEVEL");
     }
-    LevelSupport support = ask(authority);
+    LevelSupport support = authority.levels(true);
     if (number != null) {
       Level wanted = new Level(number);
       if (support.active().isBelow(wanted)) {
@@ -52,26 +51,12 @@ final class LevelCommand extends AuthorityAction {
     return Exit.DONE;
   }
 
-  private static LevelSupport ask(AuthorityClient authority) throws IOException {
-    try {
-      return authority.levels(true);
-    } catch (AuthorityRefusal e) {
-      throw new CommandFailure(
-          "The authority refused: %s. If it runs 0.4.0, upgrade it first."
-              .formatted(e.getMessage()));
-    }
-  }
-
   private void requireReady(LevelSupport support, Level wanted) {
     List<String> obstacles = support.obstaclesTo(wanted);
     if (!obstacles.isEmpty()) {
       throw new CommandFailure(
           "Nothing was changed, because %s. Run this release on every server. If one is gone for good, revoke its certificate: 'chainmail authority list NAME' shows it."
               .formatted(String.join(", and ", obstacles)));
-    }
-    Optional<String> oldPrograms = support.oldPrograms();
-    if (oldPrograms.isPresent()) {
-      throw new CommandFailure("Nothing was changed. " + oldPrograms.get());
     }
     tell(LevelReport.devicesBelow(support, wanted));
     if (support.devicesBelow(wanted) > mostShutOut) {
@@ -99,13 +84,8 @@ final class LevelCommand extends AuthorityAction {
     }
     List<String> users = support.usersBelow(Level.NEWEST);
     String whose = users.isEmpty() ? "" : "\nTheir users: " + LevelSupport.some(users);
-    String programs = support.oldPrograms().map(it -> "\n" + it).orElse("");
     print(
-        report.sentence().orElseThrow() + whose + programs + "\n\n" + table,
-        report
-            .json()
-            .put("servers", servers)
-            .put("users_below_newest", users)
-            .put("users_of_old_programs", support.levels().getOldProgramsList()));
+        report.sentence().orElseThrow() + whose + "\n\n" + table,
+        report.json().put("servers", servers).put("users_below_newest", users));
   }
 }

@@ -94,6 +94,7 @@ final class ProcessCommands {
     @Override
     public Integer call() throws IOException {
       LocalCluster cluster = dir.open();
+      cluster.requireLevelFloor();
       for (NodeStatus member : cluster.status().getNodesList()) {
         if (!cluster.server(member.getSpec().getName()).isUp()) {
           throw new CommandFailure(

@@ -34,7 +34,7 @@ class RootCommandTest extends OperatorTest {
   void anAuthorityWithoutOneIsGivenOneAndOnlyFromARootKeysFile() throws IOException {
     stop();
     Files.move(root.resolve("op"), root.resolve("former-op"));
-    authority = Authority.create(root.resolve("older"), Level.ONE);
+    authority = Authority.create(root.resolve("older"), Level.FLOOR);
     authority.newIdentity(Role.OPERATOR, "operator").save(root.resolve("op"));
     server =
         AuthorityServer.start(

@@ -38,6 +38,7 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryLog;
+import org.chainmail.wire.directory.LevelSupport;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Empty if no host answers as the authority. */
   public Optional<Server> leadingAuthority() {
-    return admin().levels(authorityAddresses(), COMMAND_LIMIT).map(it -> server(it.leader()));
+    return levels().map(it -> server(it.leader()));
+  }
+
+  Optional<LevelSupport> levels() {
+    return admin().levels(authorityAddresses(), COMMAND_LIMIT);
+  }
+
+  /** Throws if the authority says that this release cannot serve at the cluster's feature level. */
+  public void requireLevelFloor() {
+    Optional<String> tooLow = levels().flatMap(it -> it.active().whyTooLow());
+    if (tooLow.isPresent()) {
+      throw new ClusterException(
+          "Nothing was started, because %s. Or stop every server, and run 'chainmail up'."
+              .formatted(tooLow.get()));
+    }
   }
 
   /** Its first host. */
@@ -184,10 +199,22 @@ public final class LocalCluster implements AutoCloseable {
     awaitReady();
   }
 
-  /** Starts those of these servers that are down, and waits until they listen. */
+  /**
+   * Starts those of these servers that are down, and waits until they listen. A whole cluster that
+   * was down rises to the lowest feature level that this release serves.
+   */
   public void start(List<Server> some) {
     some.forEach(Server::requireFreePorts);
+    boolean mayBeTooLow = LevelFloor.mayBeUnmet(some);
+    boolean rises =
+        mayBeTooLow && some.containsAll(servers) && some.stream().noneMatch(Server::isUp);
+    if (mayBeTooLow && !rises) {
+      requireLevelFloor();
+    }
     some.forEach(Server::start);
+    if (rises) {
+      LevelFloor.rise(this, START_LIMIT);
+    }
     some.forEach(server -> server.awaitListening(START_LIMIT));
   }
 
@@ -273,12 +300,6 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Lays out two more hosts for the authority. Every server takes them up at its next start. */
   public synchronized void growAuthority() throws IOException {
-    try (AuthorityClient authority = connectToAuthority()) {
-      if (authority.levels(false).active().isBelow(Level.TWO)) {
-        throw new ClusterException(
-            "Three hosts need feature level 2. First run 'chainmail cluster level 2'.");
-      }
-    }
     layout = layout.withThreeAuthorities();
     servers.removeFirst();
     servers.addAll(

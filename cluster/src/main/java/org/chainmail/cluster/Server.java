@@ -96,6 +96,11 @@ public final class Server {
   }
 
   /** Holds what the server stores. A node's or a witness's identity is elsewhere. */
+  /** Where it keeps the authority's directory, or its copy of that. */
+  Path directoryFolder() {
+    return kind() == Kind.AUTHORITY ? dataDir() : dataDir().resolve("directory");
+  }
+
   public Path dataDir() {
     return folder.resolve(Configs.DATA);
   }

@@ -34,6 +34,7 @@ public enum Refusal {
   FILE_GONE(
       "its file has been erased or discarded, or is another conversation's: attach the file again"),
   BREAKS_RULES("the conversation's rules do not allow it"),
+  /** Only releases up to 0.6.0 gave it. */
   LEVEL_TOO_LOW("it needs a feature level that the hospital has yet to move to"),
   RENAMED("it was addressed by a title that the conversation no longer has"),
   PATIENT_CHANGED("the conversation's patient is no longer the one it was written under"),

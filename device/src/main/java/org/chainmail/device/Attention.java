@@ -16,7 +16,6 @@ import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Mutes;
 import org.chainmail.protocol.OffDuty;
 import org.chainmail.protocol.Trust;
@@ -174,11 +173,9 @@ public final class Attention {
     handBack();
   }
 
-  /** Also for each new connection, and when the level may have risen. */
+  /** Also for each new connection. */
   void tellRelay() {
-    if (parts.relay.isOnline()
-        && parts.revocations.level().isAtLeast(Level.TWO)
-        && stored(WOKEN).isPresent()) {
+    if (parts.relay.isOnline() && stored(WOKEN).isPresent()) {
       parts.relay.send(DeviceFrame.newBuilder().setWatching(inUse));
       signOfLife = signOfLife == null ? parts.steps.task(this::tellRelay) : signOfLife;
     }
@@ -232,8 +229,7 @@ public final class Attention {
             .setUser(parts.user().name())
             .setMutes(signed(MUTES))
             .setOffDuty(signed(OFF_DUTY));
-    if (parts.revocations.level().isBelow(Level.THREE)
-        || (own.getMutes().isEmpty() && own.getOffDuty().isEmpty())) {
+    if (own.getMutes().isEmpty() && own.getOffDuty().isEmpty()) {
       then.accept(Done.DONE);
       return;
     }

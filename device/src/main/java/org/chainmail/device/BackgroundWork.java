@@ -35,7 +35,6 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +119,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public void onTold(Item item) {
     parts.attention.onMessage();
-    if (OpenCalls.concern(item) && parts.revocations.level().isAtLeast(Level.TWO)) {
+    if (OpenCalls.concern(item)) {
       openCalls().onTold(item);
     }
   }
@@ -140,8 +139,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public void onUrgent(Message message, Access access) {
     UserId self = parts.user();
-    if (parts.revocations.level().isAtLeast(Level.TWO)
-        && access.isMember(self)
+    if (access.isMember(self)
         && access.calls(self, Optional.empty())
         && !message.author().equals(self)
         && parts.clock.now().hospitalMillis() - message.atMillis()
@@ -155,9 +153,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   public void onPosted(View view, StoredEntry saved, SendId send, Outgoing.Post post) {
     ConversationHistory part = new ConversationHistory(view.id(), parts);
     Content.in(post.payload())
-        .map(
-            content ->
-                new Calling(calledIn(view), part, saved, send, content, parts.revocations.level()))
+        .map(content -> new Calling(calledIn(view), part, saved, send, content))
         .filter(Calling::matters)
         .ifPresent(calling -> parts.steps.task(() -> calling.addTo(wakes())).soon());
   }

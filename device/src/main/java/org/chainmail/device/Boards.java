@@ -39,7 +39,6 @@ import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 
@@ -305,8 +304,7 @@ public final class Boards {
   /** For a notice and all before it in its part. It fails unless the relay has stored that. */
   public void acknowledge(ConversationId part, long index, Callback<Done> result) {
     ConversationCore channel = device.conversation(part);
-    if (device.level().isBelow(Level.TWO)
-        || channel.summary().filter(it -> index >= 0 && index <= it.shown()).isEmpty()) {
+    if (channel.summary().filter(it -> index >= 0 && index <= it.shown()).isEmpty()) {
       throw new MalformedException("there is no such notice");
     }
     channel

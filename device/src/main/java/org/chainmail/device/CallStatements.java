@@ -11,7 +11,6 @@ import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.Wake;
@@ -41,18 +40,13 @@ record CallStatements(DeviceParts parts) {
                 .setAgeMs(ageMillis)
                 .setEarlierMs(earlierMillis)
                 .setSend(Protos.bytes(Wakes.namesOf(message).getLast()))
-                .setReporter(mayReport() ? parts.user().name() : "")
+                .setReporter(parts.user().name())
                 .addAllUsers(Lists.transform(call.named(), UserId::name))
                 .setRole(call.role().map(UserId::name).orElse(""))
                 .addAllBound(
                     call.role().isEmpty() ? List.of() : Lists.transform(call.bound(), UserId::name))
                 .setOverdue(call.escalated()))
         .build();
-  }
-
-  /** Whether the authority opens a call on a reader's word. */
-  boolean mayReport() {
-    return parts.revocations.level().isAtLeast(Level.THREE);
   }
 
   /** For a device that cannot read the calls which newcomers may owe an answer. */

@@ -22,18 +22,11 @@ import org.chainmail.device.sending.Called;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 
 /** Works out whom one of this device's saved messages wakes, and which calls it opens or ends. */
-record Calling(
-    Called called,
-    MessageSource part,
-    StoredEntry saved,
-    SendId send,
-    Content content,
-    Level level) {
+record Calling(Called called, MessageSource part, StoredEntry saved, SendId send, Content content) {
   private static final int MOST_EARLIER_VERSIONS = 16;
   private static final int ENTRIES_SEARCHED = 1000;
 
@@ -102,12 +95,11 @@ record Calling(
     Wake.Builder more =
         Wake.newBuilder().addSummonses(called.summons(place.part(), place.index(), entry, send));
     replaced.forEach(version -> more.addAnswered(Protos.bytes(version)));
-    addAtLevelTwo(wakes, more.build());
+    addUnlessEmpty(wakes, more.build());
   }
 
-  /** A device of level 1 would not tell the authority that its user had answered. */
-  private void addAtLevelTwo(Wakes wakes, Wake more) {
-    if (level.isAtLeast(Level.TWO) && more.getSerializedSize() > 0) {
+  private static void addUnlessEmpty(Wakes wakes, Wake more) {
+    if (more.getSerializedSize() > 0) {
       wakes.add(more);
     }
   }
@@ -130,7 +122,7 @@ record Calling(
         .distinct()
         .filter(user -> called.access().isMember(user) && !user.equals(called.author()))
         .forEach(user -> more.addMentioned(user.name()));
-    addAtLevelTwo(wakes, more.build());
+    addUnlessEmpty(wakes, more.build());
   }
 
   private Set<UserId> repliersConcerned() {

@@ -59,7 +59,6 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -272,10 +271,7 @@ public final class ConversationCore {
   private Optional<String> titleToldOf(SendOptions options) {
     boolean isTagging =
         !Patient.inTitle(titleAsMeant()).equals(Patient.inTitle(newestState().view().title()));
-    // Below level 2 no message could tell of a patient.
-    return isTagging
-            || options.skipped().contains(0)
-            || parts.revocations.level().isBelow(Level.TWO)
+    return isTagging || options.skipped().contains(0)
         ? Optional.empty()
         : KnownTitle.asDeclared(options, id, history().parts(), parts);
   }
@@ -550,9 +546,7 @@ public final class ConversationCore {
 
   /** Ends one of the user's calls for everyone, since they have reached people in another way. */
   public void callOff(Message own, SendWatcher watcher) {
-    Content answer = Content.acknowledging(own);
-    boolean hasExtensions = parts.revocations.level().isAtLeast(Level.TWO);
-    answer(hasExtensions ? answer.with(CallState.REACHED) : answer, watcher);
+    answer(Content.acknowledging(own).with(CallState.REACHED), watcher);
   }
 
   private void answer(Content answer, SendWatcher watcher) {
@@ -592,9 +586,7 @@ public final class ConversationCore {
     }
     Content remark = Content.of("").citing(cited);
     Outgoing send = parts.store.outgoing(message.id());
-    if (send != null
-        && message.stop() == Refusal.EXPIRED
-        && parts.revocations.level().isAtLeast(Level.TWO)) {
+    if (send != null && message.stop() == Refusal.EXPIRED) {
       remark =
           ExpiryRemarks.allowing(
               Math.max(0, send.expiresAtMillis() - send.writtenAtMillis()), remark);

@@ -465,9 +465,7 @@ public final class DeviceCore {
   /** Where messages wake this device: an empty endpoint for nowhere. Say so at each visit. */
   public void wakeThrough(PushSubscription subscription, Callback<Done> result) {
     parts.attention.wakeThrough(subscription, result);
-    if (level().isAtLeast(Level.TWO)) {
-      reaching().endNeedlessCalls();
-    }
+    reaching().endNeedlessCalls();
   }
 
   public Attention attention() {

@@ -137,7 +137,6 @@ final class DeviceParts {
         Suppliers.memoize(
             () -> new ArchiveLookups(steps, requests, revocations, news::onArchivedRevocations));
     revocations.onLacking(positions -> archiveLookups.get().want(positions));
-    revocations.onLearned(attention::tellRelay);
     revocations.onLearned(new VoidedMarks(this)::onRevocations);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     decrees.onLost(() -> lostRevocations.get().onDecreesLost());
@@ -170,10 +169,7 @@ final class DeviceParts {
             revocations,
             verifier,
             callerRequests);
-    findings
-        .heads()
-        .rounds()
-        .followRoles(new FollowedRoles(steps, decrees, revocations::level, this::askAuthority));
+    findings.heads().rounds().followRoles(new FollowedRoles(steps, decrees, this::askAuthority));
     RunWindow window =
         new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
     SendingServices sending =

@@ -16,7 +16,6 @@ import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 
 /**
@@ -85,7 +84,7 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
    * Unless it names its own, or has no room to. A repeat gets the patient that the first one got.
    */
   Payload naming(Optional<Patient> implied, Payload payload) {
-    if (implied.isEmpty() || parts.revocations.level().isBelow(Level.TWO)) {
+    if (implied.isEmpty()) {
       return payload;
     }
     Optional<Patient> patient =

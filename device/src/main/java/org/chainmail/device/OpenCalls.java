@@ -28,7 +28,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 
@@ -203,7 +202,7 @@ final class OpenCalls implements Wakes.Statements {
             .filter(seat -> seat.admin() || view.access().role().isEmpty())
             .map(Control.Seat::user)
             .toList();
-    if (!called.isEmpty() && parts.revocations.level().isAtLeast(Level.TWO)) {
+    if (!called.isEmpty()) {
       parts.background.wakes().add(statements.joined(view.id(), index, called));
     }
   }
@@ -309,7 +308,7 @@ final class OpenCalls implements Wakes.Statements {
 
   private List<Watched> mostPressingFirst() {
     return stored(parts.store).stream()
-        .filter(it -> it.own || it.pressing || (statements.mayReport() && !it.isAtRest()))
+        .filter(it -> it.own || it.pressing || !it.isAtRest())
         .sorted(Comparator.comparingLong(it -> it.pressing ? 0 : it.dueMillis))
         .toList();
   }

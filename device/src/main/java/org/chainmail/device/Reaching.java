@@ -19,7 +19,6 @@ import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.SummonsReport;
@@ -64,7 +63,6 @@ public final class Reaching {
       Callback<List<Reached>> result) {
     if (answers.outstanding().isEmpty()
         || !urgent.author().equals(parts.user())
-        || parts.revocations.level().isBelow(Level.TWO)
         || Math.abs(parts.clock.now().hospitalMillis() - urgent.newsSinceMillis()) < GRACE_MILLIS) {
       SummonsReport unasked =
           SummonsReport.newBuilder()

@@ -13,7 +13,6 @@ import org.chainmail.client.content.Content;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AgedSendsTest {
   private static final Duration PAUSE = Duration.ofSeconds(10);
 
-  private final TestWard ward = wardAtLevelTwo();
+  private final TestWard ward = new TestWard(1);
   private final TestDevice nurse = ward.enrol("nurse");
   private final TestDevice phone = ward.enrol("doctor");
   private final TestDevice tablet = ward.enrol("doctor");
@@ -110,11 +109,5 @@ class AgedSendsTest {
                 .standing()
                 .content()
                 .orElseThrow());
-  }
-
-  private static TestWard wardAtLevelTwo() {
-    TestWard ward = new TestWard(1);
-    ward.authority.raise(Level.TWO);
-    return ward;
   }
 }

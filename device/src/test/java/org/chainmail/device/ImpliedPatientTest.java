@@ -22,7 +22,6 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +31,7 @@ class ImpliedPatientTest {
   private static final Patient JANE = new Patient("Jane Doe", "4711");
   private static final Patient JOHN = new Patient("John Roe", "9922");
 
-  private final TestWard ward = wardAtLevelTwo();
+  private final TestWard ward = new TestWard(1);
   private final TestDevice doctor = ward.enrol("doctor");
   private final TestDevice phone = ward.enrol("nurse");
   private final TestDevice tablet = ward.enrol("nurse");
@@ -201,11 +200,5 @@ class ImpliedPatientTest {
                 .conversation(id)
                 .tag(Optional.of(patient), doctor.core.newSendId(), SendWatcher.NONE));
     ward.settle();
-  }
-
-  private static TestWard wardAtLevelTwo() {
-    TestWard ward = new TestWard(1);
-    ward.authority.raise(Level.TWO);
-    return ward;
   }
 }

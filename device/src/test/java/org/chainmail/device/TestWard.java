@@ -40,7 +40,11 @@ final class TestWard {
   private static final long OPENED_AT_MILLIS = 1_800_000_000_000L;
   private static final RelayFrame WELCOME =
       RelayFrame.newBuilder()
-          .setWelcome(Welcome.newBuilder().setShards(1).addAuthority("authority:1"))
+          .setWelcome(
+              Welcome.newBuilder()
+                  .setLevel(Level.NEWEST.number())
+                  .setShards(1)
+                  .addAuthority("authority:1"))
           .build();
 
   final TestAuthority authority = new TestAuthority();

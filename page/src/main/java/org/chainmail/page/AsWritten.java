@@ -14,7 +14,6 @@ import org.chainmail.device.Boards;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 
 /** Queues a message from the page so that it means what its box showed, or is refused. */
 final class AsWritten {
@@ -34,11 +33,8 @@ final class AsWritten {
             base ->
                 conditions.add(
                     new Condition.Stands(placeOf(base, conversation), base.hash(), alsoSeen)));
-    // The page names whichever patient stood above the box, once messages can name one.
-    if (content.corrects().isEmpty()
-        && !content.isRemark()
-        && content.patient().isEmpty()
-        && session.device().level().isAtLeast(Level.TWO)) {
+    // The page names whichever patient stood above the box.
+    if (content.corrects().isEmpty() && !content.isRemark() && content.patient().isEmpty()) {
       conditions.add(new Condition.About(Optional.empty()));
     }
     if (Boards.idIn(content).isPresent()) {

@@ -23,7 +23,6 @@ import org.chainmail.page.PageService;
 import org.chainmail.page.Reply;
 import org.chainmail.page.Request;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 
 /** A {@link TestWard} whose devices answer the page's calls. It is here to reach that class. */
 public final class PageWard {
@@ -31,10 +30,6 @@ public final class PageWard {
 
   private final TestWard ward = new TestWard(1);
   private final List<Timer> timers = new ArrayList<>();
-
-  public PageWard() {
-    ward.authority.raise(Level.TWO);
-  }
 
   public User enrol(String name) {
     return enrol(name, new MemoryStore());

@@ -1,5 +1,7 @@
 package org.chainmail.protocol;
 
+import java.util.Optional;
+
 /**
  * A set of formats that servers and devices read and write. A hospital is at one level, and nothing
  * of a higher one is written until its authority has signed that. From then on, programs that do
@@ -21,7 +23,10 @@ public record Level(int number) {
   /** That of release 0.7.0. */
   public static final Level FOUR = new Level(4);
 
-  /** The highest that this release supports. It supports every lower one too. */
+  /** The lowest at which this release serves. It opens data of any level. */
+  public static final Level FLOOR = THREE;
+
+  /** The highest that this release supports. */
   public static final Level NEWEST = FOUR;
 
   /** No person or role has this name. */
@@ -48,6 +53,15 @@ public record Level(int number) {
   /** Whether an item is the authority's own word for a higher level. */
   public boolean isOutdatedBy(Revocation item, Trust trust) {
     return item.isAuthentic(trust) && isBelow(shownBy(item));
+  }
+
+  /** Present below the floor, where programs may be running that would misread this release. */
+  public Optional<String> whyTooLow() {
+    return isAtLeast(FLOOR)
+        ? Optional.empty()
+        : Optional.of(
+            "the hospital is at feature %s, and this release needs %s. Run 0.6.0 on every server, and then 'chainmail cluster level %d'. See 'From an earlier release' in docs/upgrading.md"
+                .formatted(this, FLOOR, FLOOR.number));
   }
 
   public Revocation signedBy(SigningKey authority) {

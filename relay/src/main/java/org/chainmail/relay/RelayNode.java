@@ -81,6 +81,7 @@ public final class RelayNode implements AutoCloseable {
         DirectoryMirror.start(
             identity, config.directoryFolder(), config.authority(), _ -> onRevocation.run());
     parts.register(mirror::close);
+    mirror.awaitFloor();
     mirror.bindTo(meters);
     WitnessedPositions outside = new WitnessedPositions(identity, mirror);
     parts.register(outside::close);

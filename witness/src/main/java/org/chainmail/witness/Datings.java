@@ -24,7 +24,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
@@ -138,11 +137,9 @@ final class Datings {
 
   private BitSet ownedPartitions() {
     BitSet partitions = new BitSet();
-    if (directory.level().isAtLeast(Level.THREE)) {
-      IntStream.range(0, Pairing.PARTITIONS)
-          .filter(shard -> owned.test(new ConversationId(shard, Hash.ZERO)))
-          .forEach(partitions::set);
-    }
+    IntStream.range(0, Pairing.PARTITIONS)
+        .filter(shard -> owned.test(new ConversationId(shard, Hash.ZERO)))
+        .forEach(partitions::set);
     return partitions;
   }
 
@@ -189,7 +186,7 @@ final class Datings {
             before,
             nanoTime.getAsLong() + LastHeadsFrames.OPEN_FOR.toNanos(),
             conversations));
-    heads.putDated(device, directory.level().isAtLeast(Level.TWO) ? clock.millis() : 0);
+    heads.putDated(device, clock.millis());
     for (ConversationId id : conversations) {
       store.get(id).heads().forEach(head -> heads.put(id, device, head));
       heads.fixPledge(id, device);

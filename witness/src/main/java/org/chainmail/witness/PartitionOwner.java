@@ -28,7 +28,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -127,7 +126,7 @@ final class PartitionOwner {
     followOwnership();
     feeds.tick(nanoTime.getAsLong());
     boolean dated = datings.review();
-    dated |= directory.level().isAtLeast(Level.TWO) && sizes.begin(clock);
+    dated |= sizes.begin(clock);
     boolean dropped = leftovers.dropSome();
     return standing.review() || dated || dropped || feeds.areCopying();
   }

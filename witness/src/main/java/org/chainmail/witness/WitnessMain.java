@@ -57,6 +57,7 @@ public final class WitnessMain {
     PrometheusMeterRegistry registry = Monitor.newRegistry();
     DirectoryMirror mirror =
         DirectoryMirror.start(identity, config.data().resolve("directory"), authority, _ -> {});
+    mirror.awaitFloor();
     mirror.bindTo(registry);
     new DiskSpaceMetrics(config.data().toFile()).bindTo(registry);
     Witness witness =

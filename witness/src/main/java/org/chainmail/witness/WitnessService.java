@@ -177,6 +177,10 @@ public final class WitnessService implements Gate, AutoCloseable {
 
   @Override
   public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
+    Optional<String> tooLow = directory.whyLevelIsTooLow();
+    if (tooLow.isPresent()) {
+      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, tooLow.get());
+    }
     if (peer.role() == Role.DEVICE && directory.head().isEmpty()) {
       throw new Disconnect(Disconnect.Reason.UNAVAILABLE, NO_DIRECTORY);
     }

@@ -19,7 +19,6 @@ import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Mutes;
 import org.chainmail.protocol.OffDuty;
 import org.chainmail.protocol.SigningKey;
@@ -181,10 +180,6 @@ public final class AttentionRegister {
 
   /** A time, so that none is used again after a restore. */
   private long nextSerial() throws IOException {
-    if (directory.level().isBelow(Level.TWO)) {
-      throw new AuthorityRefusal(
-          "that needs feature level 2, which this hospital has yet to turn on");
-    }
     return Math.max(clock.millis(), newestSerial() + 1);
   }
 

@@ -20,7 +20,6 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
@@ -270,10 +269,7 @@ public final class Waker implements AutoCloseable {
     if (role.isPresent()) {
       summoner.callRole(sender, role.get(), due.send().name());
     }
-    // A device of level 2 would not say that its user had answered a send.
-    if (directory.level().isAtLeast(Level.THREE)) {
-      summoner.repeatUnsettled(sender, due.send().name(), due.users(), role);
-    }
+    summoner.repeatUnsettled(sender, due.send().name(), due.users(), role);
   }
 
   private void wakeAll(String asker, List<UserId> users) {

@@ -13,7 +13,6 @@ import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
@@ -59,10 +58,6 @@ public final class Timekeeper {
 
   /** Before any of the order is carried out. */
   public void check(ListRole order) throws AuthorityRefusal {
-    if (order.getShiftsCount() > 0 && directory.level().isBelow(Level.TWO)) {
-      throw new AuthorityRefusal(
-          "a rota with times needs feature level 2. See 'chainmail cluster level'");
-    }
     if (order.getShiftsCount() > MOST_SHIFTS) {
       throw new AuthorityRefusal(
           "\"%s\" has over %d shifts".formatted(order.getName(), MOST_SHIFTS));

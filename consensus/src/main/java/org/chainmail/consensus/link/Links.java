@@ -359,16 +359,22 @@ public final class Links implements AutoCloseable {
 
   /**
    * Two nodes could apply a command differently unless both support the level that either is at.
+   * Below the floor, this release links only with itself.
    */
   boolean sharesLevel(NodeLink link) {
     Level active = receiver.activeLevel().max(link.greetedAt());
-    boolean shared = link.supported().isAtLeast(active) && Level.NEWEST.isAtLeast(active);
+    Level needed = active.isBelow(Level.FLOOR) ? Level.NEWEST : active;
+    boolean shared = link.supported().isAtLeast(needed) && Level.NEWEST.isAtLeast(active);
     if (!shared && !Objects.equals(refusedRuns.put(link.node(), link.run()), link.run())) {
+      String outdated = Level.NEWEST.isAtLeast(active) ? "that node" : "this node";
       log.error(
-          "No link with {}: the cluster is at feature {}, so {} must be upgraded",
+          "No link with {}: {}",
           link.node(),
-          active,
-          Level.NEWEST.isAtLeast(active) ? "that node" : "this node");
+          active
+              .whyTooLow()
+              .orElse(
+                  "the cluster is at feature %s, so %s must be upgraded"
+                      .formatted(active, outdated)));
     }
     return shared;
   }

@@ -7,7 +7,6 @@ import java.util.regex.Pattern;
 import org.chainmail.client.Payload;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 
 /** The payloads that carry {@link Content}, in the layouts of docs/messages.md. */
@@ -29,13 +28,6 @@ public final class Posts {
 
   static boolean isPost(Payload payload) {
     return payload.type().startsWith(PREFIX);
-  }
-
-  /** Below this, some reader would neither show it nor doubt what it may correct. */
-  public static Level levelFor(Payload payload) {
-    return !isPost(payload) || List.of(FIRST, WITH_VERSION).contains(payload.type())
-        ? Level.ONE
-        : Level.TWO;
   }
 
   static Optional<Content> read(Payload post) {

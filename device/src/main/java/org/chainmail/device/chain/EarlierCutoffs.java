@@ -10,7 +10,6 @@ import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 
 /** A restored part takes no more entries, so members settle its cut-offs in the parts after it. */
 public final class EarlierCutoffs {
@@ -29,7 +28,6 @@ public final class EarlierCutoffs {
       if (old.roster().isUnsettled()
           && seam.isKnown()
           && !old.awaitsDating()
-          && state.revocationNews().level().isAtLeast(Level.TWO)
           && state.parts().line(old.id()).contains(state.id())) {
         for (Hash device : old.roster().disputed(state.self())) {
           due.add(

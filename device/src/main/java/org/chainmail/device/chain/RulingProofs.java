@@ -15,7 +15,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.RosterProof;
@@ -56,13 +55,9 @@ public final class RulingProofs {
   }
 
   /** The indexes of those that the witness should keep. 0 stands for none. */
-  public static Stream<Long> newestIn(ConversationId id, Level level, DeviceStore store) {
+  public static Stream<Long> newestIn(ConversationId id, DeviceStore store) {
     Newest newest = Newest.of(id, store);
-    return Stream.of(
-        newest.hold,
-        newest.order,
-        newest.earlier,
-        level.isAtLeast(Level.THREE) ? newest.release : 0);
+    return Stream.of(newest.hold, newest.order, newest.earlier, newest.release);
   }
 
   /** Whether the device has seen a hold lifted there. */

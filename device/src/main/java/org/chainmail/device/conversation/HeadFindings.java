@@ -82,7 +82,7 @@ public final class HeadFindings implements Chains {
     this.requests = requests;
     this.store = store;
     heads = newHeads.apply(this);
-    witnessing = new Witnessing(heads, conversations, store, revocations::level);
+    witnessing = new Witnessing(heads, conversations, store);
   }
 
   public HeadChecks heads() {

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
@@ -30,7 +29,6 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.witness.RosterProof;
 
@@ -47,15 +45,9 @@ final class Witnessing {
   private final HeadChecks heads;
   private final ActiveConversations conversations;
   private final DeviceStore store;
-  private final Supplier<Level> level;
   private final Multiset<ConversationId> awaited = HashMultiset.create(0);
 
-  Witnessing(
-      HeadChecks heads,
-      ActiveConversations conversations,
-      DeviceStore store,
-      Supplier<Level> level) {
-    this.level = level;
+  Witnessing(HeadChecks heads, ActiveConversations conversations, DeviceStore store) {
     this.heads = heads;
     this.conversations = conversations;
     this.store = store;
@@ -63,7 +55,7 @@ final class Witnessing {
 
   List<RosterProof> rulingsAfter(ConversationId id, long index) {
     Stream<RosterProof> own =
-        RulingProofs.newestIn(id, level.get(), store)
+        RulingProofs.newestIn(id, store)
             .filter(at -> at > Math.max(0, index))
             .flatMap(at -> proof(id, at).stream());
     Optional<RosterProof> successor =

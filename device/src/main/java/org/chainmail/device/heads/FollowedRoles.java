@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
@@ -17,7 +16,6 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
@@ -39,16 +37,13 @@ public final class FollowedRoles {
 
   private final Steps steps;
   private final KnownDecrees decrees;
-  private final Supplier<Level> level;
   private final AuthorityAsker authority;
   private final Set<UserId> posted = new HashSet<>(0);
   private OptionalLong unheardSinceMillis = OptionalLong.empty();
 
-  public FollowedRoles(
-      Steps steps, KnownDecrees decrees, Supplier<Level> level, AuthorityAsker authority) {
+  public FollowedRoles(Steps steps, KnownDecrees decrees, AuthorityAsker authority) {
     this.steps = steps;
     this.decrees = decrees;
-    this.level = level;
     this.authority = authority;
   }
 
@@ -61,7 +56,7 @@ public final class FollowedRoles {
   void onUnreachable() {
     long now = steps.nowMillis();
     long since = unheardSinceMillis.orElse(now);
-    boolean isDue = now - since >= PATIENCE_MILLIS && level.get().isAtLeast(Level.THREE);
+    boolean isDue = now - since >= PATIENCE_MILLIS;
     unheardSinceMillis = OptionalLong.of(isDue ? now : since);
     if (isDue) {
       Lists.partition(decrees.duties(), ROLES_AT_ONCE).forEach(this::askAuthorityAbout);

@@ -313,6 +313,10 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     if (!frame.hasWelcome()) {
       throw new MalformedException("the first frame is not a welcome");
     }
+    Optional<String> tooLow = Level.stated(frame.getWelcome().getLevel()).whyTooLow();
+    if (tooLow.isPresent()) {
+      throw new MalformedException(tooLow.get());
+    }
     greet(frame.getWelcome());
   }
 

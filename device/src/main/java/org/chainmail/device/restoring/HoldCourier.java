@@ -13,7 +13,6 @@ import org.chainmail.device.link.Requests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.LateHold;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -51,8 +50,7 @@ public record HoldCourier(
   }
 
   private Optional<LateHold> holdOn(ConversationId part) {
-    if (revocations.level().isBelow(Level.TWO)
-        || !decrees.policy().flatMap(RecordsPolicy::keeper).equals(Optional.of(user))) {
+    if (!decrees.policy().flatMap(RecordsPolicy::keeper).equals(Optional.of(user))) {
       return Optional.empty();
     }
     List<View> later =

@@ -33,7 +33,6 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
@@ -129,9 +128,7 @@ final class LostEntries {
     Head previous = new Head(from - 1, page.getFirst().previous());
     DeviceFrame.Builder frame =
         showing(receipt, previous, Lists.transform(page, StoredEntry::entry), path);
-    if (revocations.level().isAtLeast(Level.THREE)) {
-      frame.getShowReceiptBuilder().getLostBuilder().addAllChunks(citedByCorrections(id, page));
-    }
+    frame.getShowReceiptBuilder().getLostBuilder().addAllChunks(citedByCorrections(id, page));
     requests.askInBackground(
         id.shard(),
         frame,

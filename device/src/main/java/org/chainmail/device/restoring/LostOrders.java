@@ -29,7 +29,6 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.Level;
 
 /**
  * A backup brings erased bodies back. So before a device reads from a closed shard, it gives that
@@ -141,8 +140,7 @@ public final class LostOrders {
 
     private Optional<LateErasure> proof(Ruling order, List<Entry> foundings) {
       if (foundings.isEmpty()) {
-        return ErasureProofs.ofWitnessedOrder(order, decrees.notice(part))
-            .filter(it -> it.provesRestore() || revocations.level().isAtLeast(Level.TWO));
+        return ErasureProofs.ofWitnessedOrder(order, decrees.notice(part));
       }
       return Control.of(order.entry()) instanceof Control.EraseEarlier earlier
               && earlier.part().equals(part)

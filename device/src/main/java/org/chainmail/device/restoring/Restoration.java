@@ -48,7 +48,6 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -374,13 +373,9 @@ public final class Restoration implements ActiveConversation.Restorer {
     KnownSuccessor known = KnownSuccessor.of(state.id(), store);
     List<Warrant.LostRemoval> lost =
         WitnessedLosses.of(state.id(), store).removalsAfter(view.head().index());
-    List<Control.Seat> byLogin = SuccessorSeats.of(state);
     List<Control.Seat> seats =
         new ArrayList<>(
-            revocations.level().isAtLeast(Level.TWO)
-                ? SuccessorSeats.bySeniority(byLogin, view.head().index(), view)
-                : byLogin);
-    boolean bySeniority = revocations.level().isAtLeast(Level.THREE) || !seats.equals(byLogin);
+            SuccessorSeats.bySeniority(SuccessorSeats.of(state), view.head().index(), view));
     // A hold must not have to wait until somebody else writes.
     boolean asGuest = view.access().charter().guest().equals(Optional.of(state.user()));
     if (asGuest) {
@@ -419,7 +414,7 @@ public final class Restoration implements ActiveConversation.Restorer {
             Hash.ZERO,
             Optional.of(notice),
             asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : terms,
-            bySeniority);
+            /* bySeniority= */ true);
     List<EpochKey> earlier = EarlierKeys.of(view).stream().limit(Epochs.MOST_EARLIER_KEYS).toList();
     Founding founding =
         Founding.of(

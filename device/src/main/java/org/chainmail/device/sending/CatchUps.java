@@ -27,7 +27,6 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
@@ -168,7 +167,7 @@ final class CatchUps implements WantedRoster.Staff {
 
   private Control seal(WantedRoster.Title title, EpochKey key) {
     return Sealing.sealTitle(key, access.closings(), title.text(), state.steps().secrets())
-        .marked(ifWritable(title.mark()));
+        .marked(title.mark());
   }
 
   /**
@@ -179,8 +178,7 @@ final class CatchUps implements WantedRoster.Staff {
       return Optional.empty();
     }
     Map<Optional<Control.CatchUp>, List<Change>> byMark = new LinkedHashMap<>();
-    changes.forEach(
-        it -> byMark.computeIfAbsent(ifWritable(it.mark()), _ -> new ArrayList<>()).add(it));
+    changes.forEach(it -> byMark.computeIfAbsent(it.mark(), _ -> new ArrayList<>()).add(it));
     return byMark.entrySet().stream()
         .min(Comparator.comparing(batch -> batch.getValue().stream().anyMatch(this::isOwn)))
         .map(batch -> entryFor(batch.getValue()).marked(batch.getKey()));
@@ -196,10 +194,6 @@ final class CatchUps implements WantedRoster.Staff {
             .toList();
     return Seats.asMeant(new Control.Members(removed, seats), access, List.of())
         .with(revocations.ofNewcomers(seats, access));
-  }
-
-  private Optional<Control.CatchUp> ifWritable(Optional<Control.CatchUp> mark) {
-    return mark.filter(_ -> revocations.level().isAtLeast(Level.TWO));
   }
 
   private boolean isOwn(Change change) {

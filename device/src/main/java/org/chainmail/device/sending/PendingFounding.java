@@ -7,7 +7,6 @@ import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 
 /** Gives up a conversation's first entry once it is clear that it can never land. */
@@ -66,12 +65,11 @@ final class PendingFounding {
   /** For one that the relay turns away. If it was made below level 3, another takes its place. */
   boolean isOutdated() {
     boolean outdated =
-        state.revocationNews().level().isAtLeast(Level.THREE)
-            && pending().stream()
-                .anyMatch(
-                    send ->
-                        send.intent() instanceof Outgoing.Change(Control.Found found)
-                            && found.omitsSeniority());
+        pending().stream()
+            .anyMatch(
+                send ->
+                    send.intent() instanceof Outgoing.Change(Control.Found found)
+                        && found.omitsSeniority());
     if (outdated) {
       giveUp(Refusal.RESTORED);
     }

@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Refusal;
-import org.chainmail.client.content.Posts;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
@@ -19,7 +18,6 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +79,6 @@ final class Sealer {
       if (control instanceof Control.Voided || rekeyer.isRosterUpToDate(run)) {
         addChange(run, sends, control);
       }
-    } else if (first.intent() instanceof Outgoing.Post post && isAboveLevel(post)) {
-      reject(first, Refusal.LEVEL_TOO_LOW);
     } else {
       EpochKey key = rekeyer.keyForSending(run);
       if (key != null && first.intent() instanceof Outgoing.Retitle(String title)) {
@@ -257,7 +253,6 @@ final class Sealer {
 
   private boolean isDateUnchecked(Outgoing send) {
     return services.clock().mayBeFast(services.revocations().wholeAtMillis().orElse(0))
-        && services.revocations().level().isAtLeast(Level.TWO)
         && ClockErrors.at(send.id(), state.store()).isEmpty();
   }
 
@@ -265,7 +260,6 @@ final class Sealer {
     for (Outgoing send : sends) {
       if (send.stopReason() != null
           || !(send.intent() instanceof Outgoing.Post post)
-          || isAboveLevel(post)
           || !run.hasRoomFor(post.payload().bytes().length + MESSAGE_OVERHEAD_BYTES)
           || (!run.sends.isEmpty()
               && run.bytes() + post.payload().bytes().length > services.window().size.bytes())
@@ -280,11 +274,6 @@ final class Sealer {
         return;
       }
     }
-  }
-
-  /** Not before sealing, since only then is the device sure to have heard the level. */
-  private boolean isAboveLevel(Outgoing.Post post) {
-    return services.revocations().level().isBelow(Posts.levelFor(post.payload()));
   }
 
   /** A removal that only shared a run with a stopped one is sent again. */

@@ -26,7 +26,6 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Confirmation;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
@@ -203,9 +202,7 @@ public record Warrants(
   }
 
   private Optional<Control> split(ConversationState state) {
-    return revocations.level().isAtLeast(Level.THREE)
-        ? new RivalWards(state).untold().map(Split::change)
-        : Optional.empty();
+    return new RivalWards(state).untold().map(Split::change);
   }
 
   private Optional<Control> confirmation(ConversationState state) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.MoveOn;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.Test;
 /** A device whose node answers so late that it has begun to dial another. */
 class RelayConnectionTest extends IgnoredEvents {
   private static final RelayFrame.Builder WELCOME =
-      RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setShards(1));
+      RelayFrame.newBuilder()
+          .setWelcome(Welcome.newBuilder().setLevel(Level.NEWEST.number()).setShards(1));
   private static final RelayFrame.Builder PONG =
       RelayFrame.newBuilder().setRequest(RelayConnection.PING).setDone(Done.getDefaultInstance());
   private static final RelayFrame.Builder BEAT = RelayFrame.newBuilder().setBeat(true);

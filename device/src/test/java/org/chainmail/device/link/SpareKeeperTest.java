@@ -14,6 +14,7 @@ import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.TestHost.Dialled;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
@@ -304,7 +305,7 @@ class SpareKeeperTest extends IgnoredEvents {
   }
 
   private void greet(Dialled socket) {
-    Welcome.Builder welcome = Welcome.newBuilder().setShards(1);
+    Welcome.Builder welcome = Welcome.newBuilder().setLevel(Level.NEWEST.number()).setShards(1);
     for (String node : NODES) {
       welcome
           .addRelaysBuilder()

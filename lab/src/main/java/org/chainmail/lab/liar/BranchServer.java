@@ -18,6 +18,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.DirectoryState;
@@ -92,7 +93,10 @@ final class BranchServer {
     audiences.keySet().forEach(each -> viewer.pushed.put(each, shownTo(viewer, each)));
     viewers.add(viewer);
     send(
-        viewer, RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setShards(shards)).build());
+        viewer,
+        RelayFrame.newBuilder()
+            .setWelcome(Welcome.newBuilder().setLevel(Level.NEWEST.number()).setShards(shards))
+            .build());
     return viewer;
   }
 

@@ -19,7 +19,6 @@ import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
@@ -53,7 +52,7 @@ final class Duties {
     authority.listRole(ROLE, people, dice.between(1, 3));
     UserId holder = dice.pick(people);
     Optional<UserId> backup = Optional.of(dice.pick(people)).filter(it -> !it.equals(holder));
-    if (dice.oneIn(3) && authority.directory().level().isAtLeast(Level.TWO)) {
+    if (dice.oneIn(3)) {
       setShifts(people, dice);
     }
     world()

@@ -5,7 +5,6 @@ import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
-import org.chainmail.protocol.Level;
 
 /** The authority's key is replaced, once or twice, at any moment of a shift. */
 final class KeyReplacements {
@@ -29,7 +28,7 @@ final class KeyReplacements {
   }
 
   void replace() {
-    if (ended || site.authority().directory().level().isBelow(Level.TWO)) {
+    if (ended) {
       return;
     }
     site.world().recordFault("the authority's key is replaced");

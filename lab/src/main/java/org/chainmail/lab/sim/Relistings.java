@@ -6,7 +6,6 @@ import java.util.List;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Dice;
-import org.chainmail.protocol.Level;
 
 /** In some runs the operator adds witnesses, and now and then takes one off the list. */
 final class Relistings {
@@ -40,9 +39,6 @@ final class Relistings {
       return;
     }
     changeLater();
-    if (site.authority().directory().level().isBelow(Level.TWO)) {
-      return; // Nothing would be handed over.
-    }
     List<SimulatedWitness> listed = new ArrayList<>(site.witnesses());
     if (listed.size() == 1 || (listed.size() < MOST_WITNESSES && dice.nextBoolean())) {
       listed.add(site.addWitness());

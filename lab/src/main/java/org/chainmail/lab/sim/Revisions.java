@@ -24,7 +24,6 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 
 /** Messages with extensions, their corrections, and whether a reader is cautioned of both. */
@@ -59,7 +58,7 @@ final class Revisions {
             .toList();
     Optional<Message> original =
         mine.isEmpty() || own.oneIn(4) ? Optional.empty() : Optional.of(own.pick(mine));
-    boolean tags = core.level().isAtLeast(Level.TWO) && (original.isEmpty() || own.nextBoolean());
+    boolean tags = original.isEmpty() || own.nextBoolean();
     Extension tag = Extension.of(TAG, own.bytes(4)).asLasting().asCritical();
     Patient patient = new Patient("Jane Doe", "4711");
     if (tags && original.isPresent() && own.oneIn(3)) {

@@ -114,7 +114,7 @@ final class Simulation {
     site =
         SimulatedServers.start(
             world,
-            themes.contains(Theme.UPGRADE) ? Level.ONE : Level.NEWEST,
+            themes.contains(Theme.UPGRADE) ? Level.FLOOR : Level.NEWEST,
             themes.contains(Theme.AUTHORITY_FAILOVERS));
     if (seed % 7 == 4) {
       themes.add(Theme.SUCCESSION);

@@ -9,6 +9,7 @@ import java.util.List;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.store.MemoryStore;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.relay.RelayAddress;
 import org.chainmail.wire.relay.Welcome;
@@ -26,6 +27,7 @@ class StrandedDeviceTest {
     store.putNote(
         "cluster",
         Welcome.newBuilder()
+            .setLevel(Level.NEWEST.number())
             .setShards(1)
             .addRelays(RelayAddress.newBuilder().setHost(gone.getHost()).setPort(gone.getPort()))
             .addAuthority(hospital.cluster().authorityServer().address().toString())

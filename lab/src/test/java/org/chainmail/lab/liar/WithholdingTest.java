@@ -17,6 +17,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.Welcome;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,12 @@ class WithholdingTest extends Story {
   void nothingIsFoundedWhileEveryShardIsClosedForItCouldNeverBeSaved() {
     bob.suspend();
     await().atMost(PATIENCE).until(() -> !bob.isOnline());
-    Welcome closed = Welcome.newBuilder().setShards(1).addClosedShards(0).build();
+    Welcome closed =
+        Welcome.newBuilder()
+            .setLevel(Level.NEWEST.number())
+            .setShards(1)
+            .addClosedShards(0)
+            .build();
     relay.tamper(
         bob.user(),
         frame -> frame.hasWelcome() ? frame.toBuilder().setWelcome(closed).build() : frame);

@@ -29,7 +29,6 @@ import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,12 +40,10 @@ class BucketFilesTest {
   private static final class Ward extends DisasterWard {
     SimulatedBucket bucket;
 
-    Ward(Level level) {
-      super(level);
-    }
+    Ward() {}
 
     static Ward withBucket() {
-      Ward it = new Ward(Level.NEWEST);
+      Ward it = new Ward();
       it.useBucket(it.relay.nodes());
       return it;
     }
@@ -192,12 +189,6 @@ class BucketFilesTest {
   @Test
   void aCorrectionThatWasHandedBackKeepsItsFileWhenTheFirstVersionIsErased() {
     eraseTheFirstVersionAfterARestore(Ward.withBucket());
-  }
-
-  @Test
-  @KnownIssue(failsAt = "the correction's file")
-  void itKeepsItAtLevelTwoAsWell() {
-    eraseTheFirstVersionAfterARestore(new Ward(Level.TWO));
   }
 
   @Test
@@ -372,7 +363,7 @@ class BucketFilesTest {
   @ValueSource(booleans = {false, true})
   @KnownIssue(failsAt = "the correction's file")
   void itKeepsItThoughItComesBackOnceNoBackupNeedsTheFile(boolean withBucket) {
-    Ward it = withBucket ? Ward.withBucket() : new Ward(Level.NEWEST);
+    Ward it = withBucket ? Ward.withBucket() : new Ward();
     Attachment scan = it.sendScan();
     SimulatedDevice phone = eraseWhileOnlyAPhoneHoldsACorrection(it);
     it.outlastTheBackups();
@@ -590,13 +581,11 @@ class BucketFilesTest {
   }
 
   @Test
-  void storedFilesMoveOnlyAtLevelTwoAndOnceEveryNodeHasTheBucket() {
-    Ward it = new Ward(Level.ONE);
+  void storedFilesMoveOnlyOnceEveryNodeHasTheBucket() {
+    Ward it = new Ward();
     List<SimulatedNode> nodes = it.relay.nodes();
     it.useBucket(nodes.subList(0, nodes.size() - 1));
     Attachment scan = it.sendScan();
-    assertThat(it.bucket.chunks()).isEmpty();
-    it.site.authority().raiseLevel(Level.NEWEST);
     it.world.runFor(Duration.ofMinutes(1));
     assertThat(it.bucket.chunks()).isEmpty();
 

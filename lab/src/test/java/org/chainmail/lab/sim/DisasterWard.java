@@ -13,7 +13,6 @@ import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 
 /** A ward whose relay loses what came after a backup, and the verbs for that. */
 class DisasterWard extends RestorableWard {
@@ -21,10 +20,6 @@ class DisasterWard extends RestorableWard {
 
   DisasterWard() {
     super(1);
-  }
-
-  DisasterWard(Level level) {
-    super(1, level);
   }
 
   /** Every node comes back with the backup. The authority has yet to announce it. */

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.client.Trouble;
+import org.chainmail.device.DeviceCore;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.lab.liar.Lie;
@@ -25,10 +27,10 @@ import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Post;
 import org.junit.jupiter.api.Test;
 
-/** The nurse's phone runs a release that has only the first level. */
+/** The nurse's phone runs a release that has only the lowest level that is served. */
 class FeatureLevelsTest extends SimulatedWard {
   FeatureLevelsTest() {
-    super(1, Level.ONE);
+    super(1, Level.FLOOR);
     switchOff(nurse);
   }
 
@@ -38,8 +40,8 @@ class FeatureLevelsTest extends SimulatedWard {
     phones.forEach(OldPhone::ping);
     send(doctor, "before");
     var _ = cutTheRelayFromTheAuthority();
-    site.authority().raiseLevel(Level.TWO);
-    world.runUntil(() -> !doctor.knownRevocations().isEmpty(), Duration.ofMinutes(2));
+    site.authority().raiseLevel(Level.NEWEST);
+    world.runUntil(() -> doctor.knownRevocations().size() > 1, Duration.ofMinutes(2));
 
     send(doctor, "after");
 
@@ -49,7 +51,7 @@ class FeatureLevelsTest extends SimulatedWard {
 
   @Test
   void norDoesAnyBeforeSheHasSaidWhatSheSupports() {
-    site.authority().raiseLevel(Level.TWO);
+    site.authority().raiseLevel(Level.NEWEST);
     List<OldPhone> phones = onEveryGateway();
     send(doctor, "after");
 
@@ -60,10 +62,10 @@ class FeatureLevelsTest extends SimulatedWard {
 
   @Test
   void theWitnessTellsHerOfNoHeadThatSheCannotFetch() {
-    site.authority().raiseLevel(Level.TWO);
+    site.authority().raiseLevel(Level.NEWEST);
     OldPhone phone = new OldPhone(site.witnesses().getFirst().name());
 
-    phone.send(Post.getDefaultInstance());
+    phone.send(Post.newBuilder().setSupportedLevel(Level.FLOOR.number()).build());
 
     assertThat(phone.frames).isEmpty();
     assertThat(phone.closed.reason()).isEqualTo(Disconnect.Reason.OUTDATED);
@@ -74,7 +76,7 @@ class FeatureLevelsTest extends SimulatedWard {
     OldPhone phone = onEveryGateway().getFirst();
     phone.ping();
     OldPhone forger = onEveryGateway().getFirst();
-    byte[] forged = Level.TWO.signedBy(nurse.signer().key()).encode();
+    byte[] forged = Level.NEWEST.signedBy(nurse.signer().key()).encode();
 
     forger.send(DeviceFrame.newBuilder().setSignedLevel(Protos.bytes(forged)).build());
 
@@ -96,6 +98,18 @@ class FeatureLevelsTest extends SimulatedWard {
         .map(frame -> Lie.parse(frame).getKindCase())
         .containsSubsequence(RelayFrame.KindCase.MOVE_ON, RelayFrame.KindCase.DELIVERY);
     assertThat(phone.closed.reason()).isEqualTo(Disconnect.Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void aDeviceThatWasAwayLearnsFromTheGatewayAloneThatItIsTooOld() {
+    nurse.install(Level.FLOOR);
+    site.authority().raiseLevel(Level.NEWEST);
+    settle();
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    nurse.start();
+    settle();
+
+    assertThat(ask(nurse, DeviceCore::trouble).orElseThrow()).isEqualTo(Trouble.OUTDATED);
   }
 
   private List<SimulatedNode> gateways() {
@@ -122,7 +136,11 @@ class FeatureLevelsTest extends SimulatedWard {
     }
 
     void ping() {
-      send(DeviceFrame.newBuilder().setRequest(1).setPing(Ping.getDefaultInstance()).build());
+      send(
+          DeviceFrame.newBuilder()
+              .setRequest(1)
+              .setPing(Ping.newBuilder().setSupportedLevel(Level.FLOOR.number()))
+              .build());
     }
 
     void send(MessageLite frame) {

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RootKey;
 import org.junit.jupiter.api.Test;
 
 class RootKeyTest extends SimulatedWard {
   RootKeyTest() {
-    super(1, Level.ONE);
+    super(1);
   }
 
   @Test

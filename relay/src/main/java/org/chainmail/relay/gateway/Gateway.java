@@ -182,9 +182,6 @@ public final class Gateway implements Gate {
       if (session.isProgram() && supported.isBelow(activeLevel().get())) {
         shutOut.onDial(session.peer());
       }
-      if (session.isOldProgram()) {
-        mirror.noteOldProgram(session.peer(), true);
-      }
     }
 
     @Override
@@ -205,9 +202,6 @@ public final class Gateway implements Gate {
 
     @Override
     public void onClose(Session session) {
-      if (session.isOldProgram()) {
-        mirror.noteOldProgram(session.peer(), false);
-      }
       sessions.remove(session);
     }
   }
@@ -480,8 +474,7 @@ public final class Gateway implements Gate {
   }
 
   private RelayFrame addressed(RelayFrame welcome, Session session) {
-    long boundAt =
-        level().isBelow(Level.THREE) ? 0 : mirror.directory().boundAt(session.peer().subject());
+    long boundAt = mirror.directory().boundAt(session.peer().subject());
     return boundAt == 0
         ? welcome
         : welcome.toBuilder()

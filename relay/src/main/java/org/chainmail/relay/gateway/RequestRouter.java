@@ -19,7 +19,6 @@ import org.chainmail.frames.HeadDigests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.OpenOffers.Outlook;
@@ -184,7 +183,7 @@ final class RequestRouter {
 
   private void moveChunk(Session session, DeviceFrame frame, int shard) {
     Runnable whole = () -> forward(session, frame, shard);
-    if (files.isPresent() && roster.level().isAtLeast(Level.TWO) && shard < cluster.shardCount()) {
+    if (files.isPresent() && shard < cluster.shardCount()) {
       files.get().start(session, frame, routes.apply(shard), whole);
     } else {
       whole.run();

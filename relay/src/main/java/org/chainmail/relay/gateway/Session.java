@@ -162,16 +162,9 @@ final class Session implements FrameHandler {
     onWritabilityChanged();
   }
 
-  /** Since it last said that it is watching. Zero for 0.5.0, which does not after a message. */
+  /** Since it last said that it is watching. */
   long silentMillis() {
-    return supported == null || supported.isBelow(Level.THREE)
-        ? 0
-        : (loop.nanoTime() - watchedAtNanos) / 1_000_000;
-  }
-
-  /** A bot of 0.4.0 does not say that it is shut out, as its page does. */
-  boolean isOldProgram() {
-    return Level.ONE.equals(supported) && isProgram();
+    return supported == null ? 0 : (loop.nanoTime() - watchedAtNanos) / 1_000_000;
   }
 
   /** A browser's frames are sealed. */
@@ -328,8 +321,7 @@ final class Session implements FrameHandler {
 
   void flush() {
     endHold();
-    Level active = events.activeLevel().get();
-    if (supported == null ? Level.ONE.isBelow(active) : closeIfBelow(active)) {
+    if (supported == null || closeIfBelow(events.activeLevel().get())) {
       return;
     }
     List<ByteString> frames = gathered;

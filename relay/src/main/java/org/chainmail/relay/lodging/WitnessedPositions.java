@@ -23,7 +23,6 @@ import java.util.function.Predicate;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
-import org.chainmail.protocol.Level;
 import org.chainmail.relay.lodging.Lodger.Request;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -151,7 +150,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   @Override
   public List<String> choosePanel(int shard, List<String> members) {
     Optional<List<ListedWitness>> listed = mirror.listedWitnesses();
-    if (listed.isEmpty() || mirror.directory().level().isBelow(Level.TWO)) {
+    if (listed.isEmpty()) {
       return members;
     }
     List<String> chosen = PanelChoice.of(shard, members, listed.get(), reach().gone());

@@ -32,7 +32,6 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.LateHold;
 import org.chainmail.protocol.LateSeat;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -358,7 +357,7 @@ final class Leadership {
             .policy()
             .flatMap(RecordsPolicy::keeper)
             .equals(Optional.of(user));
-    if (!isKeeper || !isClosedAtLevelTwo()) {
+    if (!isKeeper || !isClosed()) {
       throw new RequestRefused(
           Failure.Reason.FORBIDDEN, "only the records keeper may hold a restored part");
     }
@@ -367,12 +366,8 @@ final class Leadership {
         .thenApply(_ -> DONE);
   }
 
-  private boolean isClosedAtLevelTwo() {
-    return isClosed() && services.directory().level().isAtLeast(Level.TWO);
-  }
-
   private CompletableFuture<RelayFrame> obey(LateErasure order) {
-    if (!order.provesRestore() && !isClosedAtLevelTwo()) {
+    if (!order.provesRestore() && !isClosed()) {
       throw new RequestRefused(Failure.Reason.MALFORMED, "no restore has been announced");
     }
     Operation erase = op().setLateErasure(Protos.bytes(order.encode())).build();

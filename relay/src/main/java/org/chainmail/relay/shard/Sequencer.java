@@ -384,7 +384,6 @@ final class Sequencer {
   /** Members check an order that is given, but cannot tell whether one was due. */
   private boolean omitsSeniority(Entry entry) {
     return entry.header().kind() == Kind.FOUND
-        && activeLevel.get().isAtLeast(Level.THREE)
         && Control.of(entry) instanceof Control.Found found
         && found.omitsSeniority();
   }

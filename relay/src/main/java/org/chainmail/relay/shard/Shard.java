@@ -19,7 +19,6 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.peer.DiskSpace;
@@ -291,12 +290,10 @@ final class Shard implements ShardMachine {
   @Override
   public List<ByteString> lastingChangesOf(ByteBuffer command) throws IOException {
     List<ByteString> changes = new ArrayList<>(0);
-    if (services.directory().level().isAtLeast(Level.THREE)) {
-      Reads reads = new Reads(store, services.signer());
-      for (Operation operation : parse(command).command().getOperationsList()) {
-        if (operation.hasAppend()) {
-          onDisk(() -> changes.addAll(reads.lastingChangesOf(operation.getAppend())));
-        }
+    Reads reads = new Reads(store, services.signer());
+    for (Operation operation : parse(command).command().getOperationsList()) {
+      if (operation.hasAppend()) {
+        onDisk(() -> changes.addAll(reads.lastingChangesOf(operation.getAppend())));
       }
     }
     return changes;

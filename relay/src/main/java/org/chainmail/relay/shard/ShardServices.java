@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
@@ -45,7 +44,7 @@ public record ShardServices(
   }
 
   boolean usesBucket() {
-    return files.isPresent() && directory.level().isAtLeast(Level.TWO);
+    return files.isPresent();
   }
 
   /** For the birth of a thing whose age will count. */

@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Level;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.shard.Happenings;
 import org.chainmail.relay.shard.Scheduler;
@@ -120,9 +119,8 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
     }
   }
 
-  /** Below level 2, no device says that it is watching. */
   private boolean isActive() {
-    return directory.level().isAtLeast(Level.TWO) && hosts.count() > 0;
+    return hosts.count() > 0;
   }
 
   private void round() {
@@ -203,7 +201,7 @@ public final class PhoneWaking implements Happenings, AutoCloseable {
   }
 
   private void handBackIfAhead(long lead) {
-    if (!isHandingBack && lead != leadHandedBack && directory.level().isAtLeast(Level.THREE)) {
+    if (!isHandingBack && lead != leadHandedBack) {
       leadHandedBack = lead;
       List<UserAttention> all = lead == 0 ? List.of() : directory.attentions().all();
       handBack(Lists.partition(all, USERS_PER_REQUEST).iterator());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -48,7 +49,7 @@ class ShortageTest {
   private Session alice;
 
   @BeforeEach
-  void connect() {
+  void connect() throws IOException {
     channel.freezeTime();
     var meters = new SimpleMeterRegistry();
     var turnstiles = new Turnstiles(0, _ -> null, channel.eventLoop().ticker(), meters);
@@ -61,6 +62,7 @@ class ShortageTest {
             meters,
             Trace.unread());
     Connection.over(channel, this::admit);
+    alice.onFrame(Unpooled.EMPTY_BUFFER); // Nothing is written before her first frame.
     channel.pipeline().addLast(new Tap());
   }
 

@@ -274,16 +274,9 @@ public final class AuthorityClient implements AutoCloseable {
     return ask(AuthorityRequest.newBuilder().setDecrees(true)).getDecreed();
   }
 
-  /**
-   * When each role that has shifts is covered. Below level 2, the authority may not know of any.
-   */
+  /** When each role that has shifts is covered. */
   public List<Timetable> timetables() throws IOException {
-    return ask(AuthorityRequest.newBuilder().setLevels(GetLevels.getDefaultInstance()))
-                .getLevels()
-                .getActive()
-            < Level.TWO.number()
-        ? List.of()
-        : ask(AuthorityRequest.newBuilder().setTimetables(true)).getTimetables().getRolesList();
+    return ask(AuthorityRequest.newBuilder().setTimetables(true)).getTimetables().getRolesList();
   }
 
   /** Members' devices then seat the keeper in each ward, and if asked in each chat of two. */

@@ -24,9 +24,6 @@ public interface DirectoryCopy {
   /** The authority is told, so that it can say whom a higher level would shut out. */
   default void noteSupport(Certificate device, Level highest) {}
 
-  /** A connection of 0.4.0 that is no browser's has begun or ended. It holds the level down. */
-  default void noteOldProgram(Certificate device, boolean connected) {}
-
   /**
    * For the authority's log, before a command is run. Gives the means to say what to log of it in
    * the end, if anything. Both block for the disk.

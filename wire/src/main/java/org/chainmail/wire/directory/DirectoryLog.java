@@ -3,8 +3,10 @@ package org.chainmail.wire.directory;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -92,6 +94,19 @@ public final class DirectoryLog implements AutoCloseable {
   /** Whether a file's bytes begin as that authority's directory does. */
   public static boolean isOf(TrustAnchor anchor, byte[] file) {
     return file.length >= START && Arrays.equals(file, 1, START, heading(start(anchor)), 1, START);
+  }
+
+  /** What {@link #markLevel} last wrote. Empty if the folder holds no record yet. */
+  public static Optional<Level> markedLevel(Path folder) {
+    Path path = folder.resolve(FILE_NAME);
+    if (path.toFile().length() <= START) {
+      return Optional.empty();
+    }
+    try (InputStream in = Files.newInputStream(path)) {
+      return Optional.of(Level.stated(in.read()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static byte[] heading(Position start) {

@@ -190,11 +190,6 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   @Override
-  public void noteOldProgram(Certificate device, boolean connected) {
-    support.noteOldProgram(device.subject().name(), connected);
-  }
-
-  @Override
   public Consumer<Optional<String>> beginAct(
       Certificate operator, String action, String detailAfterACrash) {
     return acts.begin(
@@ -212,10 +207,22 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
       return Optional.of("the authority's newest revocations cannot be stored: " + trouble);
     }
     return directory.head().isPresent()
-        ? Optional.empty()
+        ? directory.whyLevelIsTooLow()
         : Optional.of(
             "there is no copy of the authority's directory yet: "
                 + Objects.requireNonNullElse(trouble, "it is on its way"));
+  }
+
+  /**
+   * Blocks while the hospital is known to be below the floor. Call it before opening anything else
+   * on the disk, so that the server can still go back to its earlier release. Meanwhile the
+   * authority counts this server as ready for the rise.
+   */
+  public void awaitFloor() {
+    directory.whyLevelIsTooLow().ifPresent(why -> LOG.error("Not starting, because {}", why));
+    while (directory.whyLevelIsTooLow().isPresent()) {
+      Uninterruptibles.sleepUninterruptibly(REDIAL_PAUSE);
+    }
   }
 
   /** Whether this server's own key is. The authority may hang up before it has sent that news. */
@@ -326,7 +333,6 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
               .setRevocationHead(knownHead)
               .setSupportedLevel(Level.NEWEST.number())
               .setRelease(Release.NAME)
-              .addAllOldPrograms(support.oldPrograms())
               .addAllDevices(support.take(USES_PER_REQUEST));
       Iterables.limit(Iterables.consumingIterable(used), USES_PER_REQUEST)
           .forEach(device -> follow.addUsed(Protos.bytes(device)));

@@ -29,17 +29,6 @@ public record LevelSupport(Levels levels) {
         .toList();
   }
 
-  /** Whole sentences, while the level cannot rise because such programs are connected. */
-  public Optional<String> oldPrograms() {
-    List<String> users = levels.getOldProgramsList();
-    return users.isEmpty() || Level.ONE.isBelow(active())
-        ? Optional.empty()
-        : Optional.of(
-            "Users whose bot, command or app of 0.4.0 is connected, and could stop receiving without saying so: %d%s, of %s Update or stop those programs, or revoke their devices."
-                .formatted(
-                    users.size(), users.size() < USERS_NAMED ? "" : " or more", some(users)));
-  }
-
   /** The end of a sentence. */
   public static String some(List<String> users) {
     return String.join(", ", Iterables.limit(users, USERS_SHOWN))

@@ -1,8 +1,6 @@
 package org.chainmail.wire.directory;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +17,6 @@ import org.chainmail.wire.authority.DeviceSupport;
  * Thread-safe.
  */
 final class SupportNews {
-  private final Multiset<String> oldPrograms = LinkedHashMultiset.create();
   private final Map<Hash, Level> known = new HashMap<>();
   private final Set<Hash> untold = new HashSet<>();
 
@@ -28,14 +25,6 @@ final class SupportNews {
       known.put(device, highest);
       untold.add(device);
     }
-  }
-
-  synchronized void noteOldProgram(String user, boolean connected) {
-    oldPrograms.setCount(user, oldPrograms.count(user) + (connected ? 1 : -1));
-  }
-
-  synchronized List<String> oldPrograms() {
-    return oldPrograms.elementSet().stream().limit(LevelSupport.USERS_NAMED).toList();
   }
 
   /** The authority may have been restored, or have run a release that kept none of it. */

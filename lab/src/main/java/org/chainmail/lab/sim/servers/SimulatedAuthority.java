@@ -245,7 +245,7 @@ public final class SimulatedAuthority {
   /** Of the whole list so far. The real one waits for 1,024 items, and a week. */
   public void archiveRevocations() {
     long size = changes.stream().mapToLong(it -> it.change.getRevocationsCount()).sum();
-    if (directory.level().isAtLeast(Level.TWO) && size > directory.archivedCount() + 1) {
+    if (size > directory.archivedCount() + 1) {
       publish(
           DirectoryChange.newBuilder()
               .addRevocations(Protos.bytes(directory.nextArchive(size).wordOf(key).encode())));
@@ -271,13 +271,9 @@ public final class SimulatedAuthority {
     return level.signedBy(key);
   }
 
-  /** Does nothing at level 1, where the real one refuses. */
   public void confirmAdmin(ConversationId conversation, UserId admin) {
-    if (directory.level().isAtLeast(Level.TWO)) {
-      Revocation word =
-          Confirmation.issue(conversation, admin, directory.revocations(0).size(), key);
-      publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(word.encode())));
-    }
+    Revocation word = Confirmation.issue(conversation, admin, directory.revocations(0).size(), key);
+    publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(word.encode())));
   }
 
   public void listRole(UserId role, List<UserId> people, int patienceSeconds) {

@@ -310,7 +310,26 @@ final class LivenessRules {
             .filter(set -> sending.at() - CLOCK_LAG.toMillis() <= set.at() && set.at() <= at)
             .mapToLong(set -> Math.max(0, set.jumpMillis()))
             .sum();
-    return at - sending.at() + gainedMillis >= SEND_EXPIRY.toMillis();
+    return at - sending.at() + gainedMillis >= SEND_EXPIRY.toMillis()
+        || startedBeforeItWasWritten(ledger, sending, at);
+  }
+
+  /** By its own clock. The program then cannot tell how long the send has waited. */
+  private static boolean startedBeforeItWasWritten(EventIndex ledger, Sending sending, long by) {
+    return ledger
+        .all(Observation.Opened.class)
+        .filter(
+            it -> it.device().equals(sending.device()) && sending.at() < it.at() && it.at() <= by)
+        .anyMatch(
+            start ->
+                start.at()
+                        + ledger
+                            .all(Observation.ClockSet.class)
+                            .filter(set -> set.devices().contains(sending.device()))
+                            .filter(set -> sending.at() < set.at() && set.at() <= start.at())
+                            .mapToLong(Observation.ClockSet::jumpMillis)
+                            .sum()
+                    < sending.at());
   }
 
   /** The device's earlier sends there that were undecided. A restore may undo any decision. */

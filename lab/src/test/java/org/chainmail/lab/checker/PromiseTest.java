@@ -620,6 +620,18 @@ class PromiseTest {
   }
 
   @Test
+  void aSendAlsoExpiresIfItsProgramStartsWithTheClockSetBackToBeforeIt() {
+    events.add(sending(40, "bob-1", "hello", 4, false));
+    events.add(new Refused(50, "hello", "EXPIRED"));
+    events.add(new Observation.Opened(45, "bob-1", "bob"));
+    events.add(new Observation.ClockSet(41, List.of("bob-1"), -5));
+    events.add(new Observation.ClockSet(46, List.of("bob-1"), -600_000));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.ClockSet(42, List.of("bob-1"), -1));
+    assertBroken();
+  }
+
+  @Test
   void aCancelExcusesOnlyTheSendsInFlightBehindIt() {
     events.add(sending(40, "bob-1", "oops", 4, false));
     events.add(new Cancelling(41, "oops"));

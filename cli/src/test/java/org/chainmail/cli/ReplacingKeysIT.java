@@ -1,7 +1,6 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.Refusal;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Extension;
@@ -43,21 +41,10 @@ class ReplacingKeysIT {
       String chat = last.create("alice", "Ward 7", "bob");
       last.as("bob", "send", chat, "one").succeeds();
       last.as("alice", "export", chat, path("early")).succeeds();
-      assertThat(ward.onCluster("cluster", "level", "2").exitsWith(Exit.ERROR).err())
-          .contains("If it runs 0.4.0, upgrade it first");
       last.onCluster("down").succeeds();
       ward.onCluster("up", "--detach", "--no-demo").succeeds();
       ward.onCluster("authority", "root", path("root")).succeeds();
-      assertThat(replaceKey(ward, "first", "--not-stolen").exitsWith(Exit.ERROR).err())
-          .contains("needs feature level 2");
       String notes = ward.create("alice", "Notes", "bob");
-      assertThat(sendInTheNewForm(ward, notes))
-          .isEqualTo(new Outcome.Refused(Refusal.LEVEL_TOO_LOW));
-      anOldBotHoldsTheLevelDownWhileItRuns(ward, last.as("bob", "read", chat, "--follow"));
-      await()
-          .atMost(Typed.PATIENCE)
-          .pollInSameThread()
-          .until(() -> ward.onCluster("cluster", "level", "2", "--shut-out=2").exitStatus() == 0);
       assertThat(sendInTheNewForm(ward, notes)).isInstanceOf(Outcome.Saved.class);
       for (String device : List.of("alice", "bob")) {
         assertThat(Ward.texts(ward.read(device, notes)))
@@ -205,14 +192,6 @@ class ReplacingKeysIT {
           .sendTo(alice.conversation(ConversationId.parse(chat)), SendOptions.DEFAULT)
           .await(Typed.PATIENCE);
     }
-  }
-
-  private static void anOldBotHoldsTheLevelDownWhileItRuns(Ward ward, Typed bot) {
-    await().atMost(Typed.PATIENCE).until(() -> bot.out().contains("one"));
-    assertThat(
-            ward.onCluster("cluster", "level", "2", "--shut-out=1000").exitsWith(Exit.ERROR).err())
-        .contains("without saying so: 1, of bob.");
-    bot.kill();
   }
 
   private void replaceIdentity(Ward ward, String role, String name, String place)

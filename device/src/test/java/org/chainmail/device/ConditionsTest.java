@@ -17,9 +17,11 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Spans;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.SendWatcher;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConditionsTest {
   private static final Patient ALICE = new Patient("Alice Old", "111");
   private static final Patient BOB = new Patient("Bob New", "222");
+  private static final String ALICES_INSULIN = "[Patient: Alice Old, 111] insulin";
 
   private final TestWard ward = new TestWard(1);
   private final TestDevice doctor = ward.enrol("doctor");
@@ -68,7 +71,7 @@ class ConditionsTest {
 
     overtake(delay, () -> nurse.send(id, "insulin"), () -> rename("Bed 9"));
 
-    assertThat(doctor.texts).containsExactly("insulin");
+    assertThat(doctor.texts).containsExactly(ALICES_INSULIN);
     assertThat(nurse.summary(id).title()).isEqualTo("Bed 9 " + ALICE.label());
   }
 
@@ -130,7 +133,7 @@ class ConditionsTest {
     ward.settle();
 
     assertThat(nurse.summary(id).title()).isEqualTo("Ward 7 (ICU) " + ALICE.label());
-    assertThat(nurse.texts).containsExactly("insulin");
+    assertThat(nurse.texts).containsExactly(ALICES_INSULIN);
     assertRenameFails("Ward 7 " + BOB.label(), "cannot change the patient");
   }
 
@@ -200,10 +203,13 @@ class ConditionsTest {
           nurse.reachable = true;
           ward.pass(Duration.ofSeconds(random.nextInt(4)));
         }
-        default ->
-            orders.put(
-                nurse.send(id, "order " + i),
-                Patient.inTitle(nurse.summary(id).title()).orElseThrow());
+        default -> {
+          ReadMark all = new ReadMark(Spans.of(0, nurse.summary(id).shown()), 0, 0, 0);
+          nurse.step(() -> nurse.core.conversation(id).readMarks().add(all));
+          orders.put(
+              nurse.send(id, "order " + i),
+              Patient.inTitle(nurse.summary(id).title()).orElseThrow());
+        }
       }
     }
     nurse.reachable = true;

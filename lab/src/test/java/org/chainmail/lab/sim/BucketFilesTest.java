@@ -502,6 +502,13 @@ class BucketFilesTest {
   @Test
   @KnownIssue(failsAt = "an upload to another shard")
   void aCopyThatLacksAFileOfThisVeryMomentTakesNoneInAnotherShard() {
+    // The window depends on where in its second each node's check falls.
+    for (int millis = 0; millis < 1000; millis += 250) {
+      uploadElsewhereToACopyThatLacksTheLastFile(Duration.ofMillis(millis));
+    }
+  }
+
+  private static void uploadElsewhereToACopyThatLacksTheLastFile(Duration after) {
     Ward it = Ward.withBucket();
     it.relay.addShard();
     it.settle();
@@ -517,6 +524,7 @@ class BucketFilesTest {
             .orElseThrow();
     List<SimulatedDevice> phones = Stream.generate(() -> it.enrol("doctor")).limit(6).toList();
     it.settle();
+    it.world.runFor(after);
     Map<String, byte[]> copy = it.bucket.copy();
     Content scan = Content.of("the scan").with(it.upload());
     it.outcomes.clear();

@@ -94,18 +94,19 @@ final class OlderCopies {
   /**
    * The marks give away a copy that lacks only files that no message cites yet.
    *
-   * @param found this node's mark, as it has just been read
-   * @param wasInUse whether all was well until now
+   * <p>For a bucket that lacks this node's last mark.
    */
-  void checkMark(long found, boolean wasInUse) throws IOException {
-    if (found < trustedBeat) {
+  void requireTrustedMark(Marks marks, Marks.Run run) throws IOException {
+    if (!marks.haveReached(run, trustedBeat)) {
       throw new IOException(
           bucket
               + " is an older copy, which may lack files that were saved. Put the newer one back. If that is lost for good, restart every node");
     }
-    if (wasInUse) {
-      trustedBeat = found;
-    }
+  }
+
+  /** It was found while all was well. */
+  void trustMark(long beat) {
+    trustedBeat = beat;
   }
 
   void distrustMarksNear(long beat) {

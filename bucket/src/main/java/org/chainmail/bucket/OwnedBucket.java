@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * A node's bucket, which it uses only while that is seen to be its cluster's: it has the recorded
@@ -20,6 +21,7 @@ public final class OwnedBucket implements Bucket {
 
   private static final int BEATS_OF_PATIENCE = 3;
   private static final int BEATS_FOR_LEADERS = 15;
+  private static final int BEATS_A_PAGE = 512;
   private static final String TRIAL = "chainmail-trial";
 
   private record Pulse(Marks.Run run, long beat) {}
@@ -40,6 +42,7 @@ public final class OwnedBucket implements Bucket {
   private volatile boolean hasIdentity = true;
   private volatile boolean isShared;
   private volatile boolean isInCharge;
+  private Marks.Run nextPage;
   private long beatenAtNanos;
   private int tendingsInDoubt;
   private int tendingsUnheard;
@@ -59,6 +62,7 @@ public final class OwnedBucket implements Bucket {
     rivals = new Rivals(marks, beat.multipliedBy(BEATS_OF_PATIENCE));
     olderCopies = new OlderCopies(bucket);
     pulse = new Pulse(new Marks.Run(node, random), 0);
+    nextPage = pulse.run;
   }
 
   /** Also shows that the key may do all that a node will. */
@@ -103,7 +107,7 @@ public final class OwnedBucket implements Bucket {
 
   /** Changes whenever what was written may be gone. */
   public long run() {
-    return pulse.run.number();
+    return Marks.withoutPage(pulse.run.number());
   }
 
   /** May block. */
@@ -138,21 +142,26 @@ public final class OwnedBucket implements Bucket {
   }
 
   private void beat(Tenants tenants) throws IOException {
-    Marks.Run run = pulse.run;
-    long found = marks.of(run).beat();
+    boolean hasLastMark = hasLastMark();
     if (use == BucketUse.FILES) {
-      beatAfterLooking(found, tenants);
-    } else if (found < pulse.beat) {
-      marks.delete(run);
-      leaveMark(new Marks.Run(run.node(), run.number() + 1), tenants);
-    } else {
-      leaveMark(run, tenants);
+      beatAfterLooking(hasLastMark, tenants);
+      return;
     }
+    if (!hasLastMark) {
+      deleteMarks(pulse.run::isOnAnyPage, Set.of());
+      nextPage = new Marks.Run(nextPage.node(), nextPage.number() + 1);
+    }
+    leaveMark(tenants);
   }
 
-  private void beatAfterLooking(long foundBeat, Tenants tenants) throws IOException {
+  private boolean hasLastMark() throws IOException {
+    Pulse last = pulse;
+    return marks.haveReached(last.run, last.beat);
+  }
+
+  private void beatAfterLooking(boolean hasLastMark, Tenants tenants) throws IOException {
     boolean wasInUse = mayAdd();
-    if (foundBeat < pulse.beat) {
+    if (!hasLastMark) {
       olderCopies.forgetWhatWasFound();
     }
     Set<String> saved = ImmutableSet.copyOf(lastSaved.keys());
@@ -161,22 +170,43 @@ public final class OwnedBucket implements Bucket {
     if (whyOlder.isPresent()) {
       olderCopies.distrustMarksNear(pulse.beat);
     }
-    olderCopies.checkMark(foundBeat, wasInUse && whyOlder.isEmpty());
-    leaveMark(pulse.run, tenants);
+    if (!hasLastMark) {
+      olderCopies.requireTrustedMark(marks, pulse.run);
+    } else if (wasInUse && whyOlder.isEmpty()) {
+      olderCopies.trustMark(pulse.beat);
+    }
+    leaveMark(tenants);
     if (whyOlder.isEmpty()) {
       olderCopies.marked(saved, known);
     }
   }
 
-  private void leaveMark(Marks.Run run, Tenants tenants) throws IOException {
-    Pulse next = new Pulse(run, pulse.beat + 1);
-    marks.put(run, new Marks.Mark(next.beat, isInCharge && tenants.isHeardByAll()));
+  private void leaveMark(Tenants tenants) throws IOException {
+    Marks.Run before = pulse.run;
+    Pulse next = new Pulse(nextPage, pulse.beat + 1);
+    nextPage = next.run.nextPage(); // A page that refuses a write may be full.
+    marks.put(next.run, new Marks.Mark(next.beat, isInCharge && tenants.isHeardByAll()));
+    if (next.beat % BEATS_A_PAGE != 0) {
+      nextPage = next.run;
+    }
     pulse = next;
     tell(tenants);
+    if (!next.run.equals(before)) {
+      // The others may still be looking for the last page.
+      deleteMarks(before::isOnAnyPage, Set.of(before, next.run));
+    }
+  }
+
+  private void deleteMarks(LongPredicate ofRun, Set<Marks.Run> but) throws IOException {
+    for (Marks.Run run : marks.runs()) {
+      if (run.node().equals(pulse.run.node()) && ofRun.test(run.number()) && !but.contains(run)) {
+        marks.delete(run);
+      }
+    }
   }
 
   private void tell(Tenants tenants) {
-    tenants.tell(new Tenants.Word(run(), pulse.beat, identity.proposal()));
+    tenants.tell(new Tenants.Word(pulse.run.number(), pulse.beat, identity.proposal()));
   }
 
   private void compareWithReferees(Tenants tenants) throws IOException {
@@ -234,11 +264,7 @@ public final class OwnedBucket implements Bucket {
 
   private void takeCharge(Tenants tenants, long nowNanos) throws IOException {
     if (!isInCharge && !rivals.hasSeenTwin() && rivals.areGone(pulse.run, tenants, nowNanos)) {
-      for (Marks.Run run : marks.runs()) {
-        if (run.node().equals(pulse.run.node()) && !run.equals(pulse.run)) {
-          marks.delete(run);
-        }
-      }
+      deleteMarks(_ -> true, Set.of(pulse.run));
       isInCharge = true;
     }
     if (rivals.hasSeenTwin()) {
@@ -253,8 +279,7 @@ public final class OwnedBucket implements Bucket {
     if (!isAllowed) {
       throw new IOException(problem().orElse(bucket + " is still being checked"));
     }
-    Pulse last = pulse;
-    if (marks.of(last.run).beat() < last.beat) {
+    if (!hasLastMark()) {
       throw new IOException(
           bucket + " lacks what this node has written there. It may have been unmounted");
     }

@@ -41,7 +41,7 @@ final class Rivals {
           run.node().equals(own.node())
               ? Optional.of(own.number())
               : tenants.wordOf(run.node()).map(Tenants.Word::run);
-      if (ours.equals(Optional.of(run.number()))) {
+      if (ours.filter(run::isOnAnyPage).isPresent()) {
         continue;
       }
       Marks.Mark mark = marks.of(run);

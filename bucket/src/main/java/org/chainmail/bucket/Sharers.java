@@ -29,8 +29,8 @@ final class Sharers {
       return Optional.of(true);
     }
     if (word.isPresent()) {
-      long found = marks.of(new Marks.Run(node, word.get().run())).beat();
-      findings.put(node, new Finding(word, found >= word.get().beat()));
+      Marks.Run run = new Marks.Run(node, word.get().run());
+      findings.put(node, new Finding(word, marks.haveReached(run, word.get().beat())));
     } else if (tenants.leavesFixedMark(node)) {
       if (marks.bucket().get(OwnedBucket.fixedMarkOf(node)).isPresent()) {
         findings.put(node, new Finding(word, true));

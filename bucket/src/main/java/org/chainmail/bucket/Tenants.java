@@ -12,7 +12,12 @@ public interface Tenants {
    * @param run with the beat: the last mark that it left there
    * @param proposal an identity that it has given the bucket, by the name to record it under
    */
-  record Word(long run, long beat, Map<String, String> proposal) {}
+  record Word(long run, long beat, Map<String, String> proposal) {
+    /** What {@link OwnedBucket#run} gives on that node. */
+    public long wholeRun() {
+      return Marks.withoutPage(run);
+    }
+  }
 
   /** The few nodes with whom all compare their buckets. None until the cluster is known. */
   List<String> referees();

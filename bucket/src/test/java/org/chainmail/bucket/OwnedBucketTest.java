@@ -3,11 +3,15 @@ package org.chainmail.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -263,6 +267,115 @@ class OwnedBucketTest {
 
     assertThat(rehearsal.tend(A_WHILE).on("n1").problem().orElseThrow()).contains("another copy");
     assertThat(real.restoredCopy().startAll(share).tend(A_WHILE).on("n1").mayAdd()).isTrue();
+  }
+
+  @Test
+  void writesThatLandASecondTimeAndLateStopNothing() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Runnable> held = new ArrayList<>();
+      Mount slow =
+          new Mount("slow") {
+            @Override
+            public void put(String key, byte[] content) {
+              super.put(key, content);
+              held.add(() -> super.put(key, content));
+            }
+          };
+      Nodes nodes = new Nodes(BucketUse.FILES, "Larkspur").startAll(slow).tend(A_WHILE);
+      List<String> saved = new ArrayList<>();
+      for (int round = 0; round < 5; round++) {
+        held.clear();
+        nodes.tend(random.nextInt(5 * A_WHILE));
+        List.copyOf(held).reversed().stream().filter(_ -> random.nextBoolean()).forEach(Runnable::run);
+        nodes.tend(random.nextInt(20));
+        assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> nodes.send(node, saved));
+      }
+    }
+  }
+
+  @Test
+  void noObjectIsWrittenAThousandTimesInADayAndNoneIsLeftBehind() {
+    for (BucketUse use : BucketUse.values()) {
+      Multiset<String> versions = HashMultiset.create();
+      Mount versioned =
+          new Mount("versioned") {
+            @Override
+            public void put(String key, byte[] content) {
+              super.put(key, content);
+              versions.add(key);
+            }
+          };
+      Nodes nodes = new Nodes(use, "Larkspur").startAll(versioned).tend(A_WHILE);
+      long run = nodes.on("n1").run();
+      int objectsAtNoon = 0;
+      for (int second = 0; second < 86_400; second++) {
+        nodes.tend(4);
+        assertThat(Nodes.NAMES).allMatch(node -> nodes.on(node).mayDelete());
+        objectsAtNoon = second == 43_200 ? versioned.objects.size() : objectsAtNoon;
+      }
+
+      assertThat(versions.entrySet()).allMatch(object -> object.getCount() < 1000);
+      assertThat(versioned.objects).hasSize(objectsAtNoon);
+      assertThat(nodes.on("n1").run()).as("which would have the backup searched").isEqualTo(run);
+      nodes.start("n1", versioned);
+      assertThat(nodes.tend(A_WHILE).on("n1").mayDelete()).isTrue();
+    }
+  }
+
+  @Test
+  void aMarkThatTakesNoMoreWritesGivesWayToAnother() {
+    Set<String> full = new HashSet<>();
+    Bucket capped =
+        new Bucket() {
+          @Override
+          public void put(String key, byte[] content) throws IOException {
+            if (full.contains(key)) {
+              throw new IOException("MaxVersionsExceeded");
+            }
+            share.put(key, content);
+          }
+
+          @Override
+          public Optional<byte[]> get(String key) {
+            return share.get(key);
+          }
+
+          @Override
+          public void delete(String key) {
+            share.delete(key);
+          }
+
+          @Override
+          public void list(String folder, Visitor visitor) throws IOException {
+            share.list(folder, visitor);
+          }
+        };
+    Nodes nodes = new Nodes(BucketUse.FILES, "Larkspur").startAll(capped).tend(A_WHILE);
+    full.addAll(share.objects.subMap("runs/", "runs/~").keySet());
+    nodes.tend(A_WHILE);
+
+    assertThat(Nodes.NAMES).allMatch(node -> nodes.send(node, new ArrayList<>()));
+  }
+
+  @Test
+  void aCopyThatLacksOnlyAnUncitedFileIsRefusedByAllAtAnyAge() throws IOException {
+    Nodes nodes = hospital(BucketUse.FILES);
+    List<String> saved = new ArrayList<>();
+    for (int round = 0; round < 300; round++) {
+      Mount older = share.copyTo("older");
+      nodes.on("n1").put("shard-0/uncited-" + round, new byte[1]);
+      nodes.tend(4 * OwnedBucket.TENDINGS_A_BEAT);
+      TreeMap<String, byte[]> right = share.objects;
+
+      share.objects = older.objects;
+      nodes.tend(round % 30);
+      assertThat(Nodes.NAMES).as("round %d", round).noneMatch(node -> nodes.send(node, saved));
+
+      share.objects = right;
+      nodes.tend(A_WHILE);
+      assertThat(Nodes.NAMES).as("round %d", round).allMatch(node -> nodes.send(node, saved));
+    }
   }
 
   @Test

@@ -47,7 +47,7 @@ record Colleagues(NodeServices services, OwnedBucket bucket, int shard) {
     long run =
         node.equals(services.self())
             ? bucket.run()
-            : tenants(services).wordOf(node).map(Tenants.Word::run).orElse(0L);
+            : tenants(services).wordOf(node).map(Tenants.Word::wholeRun).orElse(0L);
     return new Spell(node, run, reportOf(node).getGaps(), reportOf(node).getProblem());
   }
 

@@ -13,4 +13,6 @@
 
 **Fix.** Each beat is also written to a ring of 256 objects, and either proves it. The mark moves to a new name after 512 beats, or after a failed write. Both are forms that 0.6.0 reads or ignores, so they need no feature level.
 
+Two more objects of the backup would have met the cap, which a test without traffic missed. The note of a shard's last piece now changes its name every 15 minutes, and the bucket's clock is read once an hour, and no longer at each search.
+
 **Cost.** A second small write every two seconds, for each node and bucket. A file's checks read the ring only if the mark is behind.

@@ -10,8 +10,8 @@ import java.util.Optional;
  * and its failure names the bucket and the cause. Thread-safe.
  */
 public interface Bucket extends AutoCloseable {
-  /** An object that is written only to be dated by the bucket. */
-  String CLOCK = "clock/now";
+  /** The folder of objects that are written only to be dated by the bucket. */
+  String CLOCK = "clock/";
 
   /** The time is by the bucket's own clock. */
   record Item(String key, long bytes, long writtenAtMillis) {

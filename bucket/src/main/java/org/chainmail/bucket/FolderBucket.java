@@ -24,7 +24,7 @@ record FolderBucket(Path root, long keptFreeBytes) implements Bucket {
     Path file = pathOf(key);
     // A node that could not mark the folder, or read its clock, could never make room.
     if (!Marks.isKeyOfOne(key)
-        && !key.equals(CLOCK)
+        && !key.startsWith(CLOCK)
         && root.toFile().getUsableSpace() - content.length < keptFreeBytes) {
       throw new IOException(
           "%s is full: %d MiB of its disk are kept free".formatted(root, keptFreeBytes >> 20));

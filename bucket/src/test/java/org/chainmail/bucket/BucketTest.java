@@ -128,9 +128,9 @@ class BucketTest {
   void aFullFolderStillTellsTheTimeByWhichItsBackupExpires() throws IOException {
     Bucket full = new FolderBucket(folder, Long.MAX_VALUE);
 
-    full.put(Bucket.CLOCK, new byte[1]);
+    full.put(Bucket.CLOCK + 0, new byte[1]);
 
-    assertThat(full.has(Bucket.CLOCK)).isTrue();
+    assertThat(full.has(Bucket.CLOCK + 0)).isTrue();
     assertThatIOException().isThrownBy(() -> full.put("x", SMALL)).withMessageContaining("is full");
   }
 

@@ -143,7 +143,7 @@ class ContinuousBackupTest {
           bucket.get(piece.key()).orElseThrow());
       bucket.delete(piece.key());
     }
-    bucket.delete("shard-0/last");
+    deleteTheNoteOfTheLastPiece();
     assertThat(shard(Choice.NONE).others()).as("ends that names cannot place").isNotEmpty();
     cluster.nodes.forEach(TestNode::start);
     cluster.awaitSettled();
@@ -168,7 +168,7 @@ class ContinuousBackupTest {
     for (Bucket.Item piece : bucket.list("shard-0/log/")) {
       bucket.delete(piece.key());
     }
-    bucket.delete("shard-0/last");
+    deleteTheNoteOfTheLastPiece();
 
     // Only the log's first piece gets through, until a search has ended in a new snapshot.
     CountDownLatch searched = new CountDownLatch(1);
@@ -390,6 +390,12 @@ class ContinuousBackupTest {
     restartWhileStaffWrite(cluster.nodes.get(random.nextInt(3)), random);
     Files.move(address, other);
     Files.move(away, address);
+  }
+
+  private void deleteTheNoteOfTheLastPiece() throws IOException {
+    for (Bucket.Item note : bucket.list("shard-0/")) {
+      bucket.delete(note.key());
+    }
   }
 
   private Path copyOfTheBucket() throws IOException {

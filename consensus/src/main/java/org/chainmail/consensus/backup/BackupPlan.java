@@ -14,11 +14,14 @@ import org.chainmail.bucket.OwnedBucket;
  * @param interval how long committed entries gather before they are sent
  */
 public record BackupPlan(
-    Bucket bucket, String hospital, Path directory, Duration keep, Duration interval) {
+    Bucket bucket, String hospital, Path directory, Duration keep, Duration interval, BucketClock clock) {
   public static final Duration USUAL_INTERVAL = Duration.ofSeconds(2);
 
-  private static final String CLOCK_FOLDER = "clock/";
   private static final int RESTS_A_SURVEY = 500;
+
+  public BackupPlan(Bucket bucket, String hospital, Path directory, Duration keep, Duration interval) {
+    this(bucket, hospital, directory, keep, interval, new BucketClock());
+  }
 
   BackupPlan through(OwnedBucket owned) {
     return new BackupPlan(owned, hospital, directory, keep, interval);
@@ -42,9 +45,7 @@ public record BackupPlan(
 
   /** By the earlier of this host's clock and the bucket's, so that neither alone ages a backup. */
   long expiredBeforeMillis() throws IOException {
-    bucket.put(Bucket.CLOCK, new byte[1]);
-    long there =
-        bucket.list(CLOCK_FOLDER).stream().mapToLong(Bucket.Item::writtenAtMillis).max().orElse(0);
+    long there = clock.millis(bucket, survey());
     return Math.min(System.currentTimeMillis(), there) - keep.toMillis();
   }
 }

@@ -1,5 +1,8 @@
 package org.chainmail.consensus.backup;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Comparator;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,8 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One shard's objects in a backup. */
-record ShardArchive(Bucket bucket, int shard) {
+record ShardArchive(Bucket bucket, int shard, AtomicReference<String> lastNote) {
   private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
+  private static final Duration LIFE_OF_A_NOTE = Duration.ofMinutes(15);
+
+  ShardArchive(Bucket bucket, int shard) {
+    this(bucket, shard, new AtomicReference<>(""));
+  }
 
   Parts parts() {
     return new Parts(bucket, folder("parts"));
@@ -31,12 +39,7 @@ record ShardArchive(Bucket bucket, int shard) {
   /** Of what was sent before a time. */
   Survey survey(long beforeMillis) throws IOException {
     // First, since it is written after its piece.
-    Optional<Piece> last =
-        bucket
-            .get(lastKey())
-            .flatMap(
-                name ->
-                    Piece.named(new Bucket.Item(new String(name, StandardCharsets.UTF_8), 0, 0)));
+    Optional<Piece> last = last();
     Catalogue present = catalogue();
     List<Piece> sent = Stream.concat(present.pieces().stream(), last.stream()).toList();
     return new Survey(
@@ -44,13 +47,38 @@ record ShardArchive(Bucket bucket, int shard) {
         usable(present.before(beforeMillis)));
   }
 
-  /** No later piece would show the loss of the last. */
+  /**
+   * No later piece would show the loss of the last. The note keeps changing its name, since a
+   * bucket may keep only so many versions of an object.
+   */
   void noteLast(Piece piece) throws IOException {
-    bucket.put(lastKey(), piece.name().getBytes(StandardCharsets.UTF_8));
+    String key = Groups.name(shard) + "/last-" + piece.atMillis() / LIFE_OF_A_NOTE.toMillis();
+    bucket.put(key, piece.name().getBytes(StandardCharsets.UTF_8));
+    if (!key.equals(lastNote.getAndSet(key))) {
+      for (String other : notesOfTheLast()) {
+        if (!other.equals(key)) {
+          bucket.delete(other);
+        }
+      }
+    }
   }
 
-  private String lastKey() {
-    return Groups.name(shard) + "/last";
+  private Optional<Piece> last() throws IOException {
+    List<Piece> noted = new ArrayList<>();
+    for (String key : notesOfTheLast()) {
+      bucket
+          .get(key)
+          .flatMap(name -> Piece.named(new Bucket.Item(new String(name, StandardCharsets.UTF_8), 0, 0)))
+          .ifPresent(noted::add);
+    }
+    return noted.stream().max(Comparator.comparingLong(Piece::atMillis));
+  }
+
+  private List<String> notesOfTheLast() throws IOException {
+    return bucket.list(Groups.name(shard) + "/").stream()
+        .filter(it -> it.name().matches("last(-\\d+)?"))
+        .map(Bucket.Item::key)
+        .toList();
   }
 
   Catalogue catalogue() throws IOException {

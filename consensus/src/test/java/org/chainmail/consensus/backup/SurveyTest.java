@@ -1,5 +1,7 @@
 package org.chainmail.consensus.backup;
 
+import com.google.common.collect.Iterables;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,6 +65,30 @@ class SurveyTest {
     archive.noteLast(new Piece(Positions.of(TERM, 5), Positions.of(TERM, 7), 20, 0));
 
     assertThat(survey().verdict(take)).isEqualTo(BackupVerdict.GAP);
+  }
+
+  @Test
+  void theNoteOfTheLastPieceMovesOnAndLeavesNoneBehind() throws IOException {
+    archive.bucket().put("shard-0/last", new byte[0]); // As 0.6.0 named it.
+    Set<String> notes = new HashSet<>();
+    for (int hour : List.of(1, 2, 3, 0)) {
+      archive.noteLast(new Piece(Positions.START, Positions.of(TERM, 5), hour * 3_600_000L, 0));
+      notes.add(Iterables.getOnlyElement(archive.bucket().list("shard-0/")).key());
+    }
+
+    assertThat(notes).hasSize(4);
+  }
+
+  @Test
+  void theBucketsClockIsReadSeldom() throws IOException {
+    Bucket bucket = archive.bucket();
+    BackupPlan plan =
+        new BackupPlan(bucket, "Larkspur", Path.of("unused"), Duration.ofDays(7), Duration.ZERO);
+    long first = plan.expiredBeforeMillis();
+    bucket.delete(bucket.list("clock/").getFirst().key());
+
+    assertThat(plan.expiredBeforeMillis()).isEqualTo(first);
+    assertThat(bucket.list("clock/")).isEmpty();
   }
 
   @Test

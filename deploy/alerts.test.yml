@@ -117,6 +117,20 @@ tests:
             exp_annotations:
               summary: Some phones were not woken for urgent messages. The authority's log says whose, and why.
 
+  - name: one bad phone among many is no failure of ordinary pushes, and a service that refuses them is
+    interval: 1m
+    input_series:
+      - {series: 'chainmail_web_pushes_ordinary_total{result="taken"}', values: 0+500x10}
+      - {series: 'chainmail_web_pushes_ordinary_total{result="refused"}', values: 0+1x4 200+200x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ChainmailOrdinaryPushesFailing}
+      - eval_time: 6m
+        alertname: ChainmailOrdinaryPushesFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Closed phones are not being told of ordinary messages. The authority's log says why.
+
   - name: a backup that is a few seconds behind is well, and one that stands still is not
     interval: 1m
     input_series:

@@ -116,6 +116,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Some phones were not woken for urgent messages. The authority's log says whose, and why.
+      - alert: ChainmailOrdinaryPushesFailing
+        expr: sum without (result) (increase(chainmail_web_pushes_ordinary_total{result=~"refused|given_up"}[15m])) > 0.01 * sum without (result) (increase(chainmail_web_pushes_ordinary_total{result="taken"}[15m]))
+        labels: {severity: ticket}
+        annotations:
+          summary: Closed phones are not being told of ordinary messages. The authority's log says why.
       - alert: ChainmailPagingGatewayFailing
         expr: increase(chainmail_pages_failed_total[15m]) > 0
         labels: {severity: page}

@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +103,28 @@ class ProviderTest {
 
     claims.remove("auth_time");
     assertThatThrownBy(this::signIn).hasMessageContaining("no 'auth_time'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/token, 401, invalid_client, Tell IT, invalid_client: It ran out",
+    "/token, 400, invalid_grant, Try again, invalid_grant: It ran out",
+    "/token, 503, , does not answer, 503",
+    "/keys, 503, , does not answer, 503",
+    "/userinfo, 503, , does not answer, 503"
+  })
+  void aFailureAtTheProviderIsLoggedAndTheUserIsToldWhatHelps(
+      String path, int status, String error, String advice, String logged) {
+    provider.removeContext(URI.create(issuer).getPath() + path);
+    serve(
+        path,
+        status,
+        () -> error == null ? Map.of() : Map.of("error", error, "error_description", "It ran out"));
+
+    try (CapturedLog log = new CapturedLog()) {
+      assertThatThrownBy(this::signIn).hasMessageContaining(advice).hasMessageNotContaining("null");
+      assertThat(log.text()).contains(logged);
+    }
   }
 
   @Test
@@ -246,12 +270,16 @@ class ProviderTest {
   }
 
   private void serve(String path, Supplier<Map<String, Object>> json) {
+    serve(path, 200, json);
+  }
+
+  private void serve(String path, int status, Supplier<Map<String, Object>> json) {
     provider.createContext(
         URI.create(issuer).getPath() + path,
         exchange -> {
           try (exchange) {
             exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(status, 0);
             exchange
                 .getResponseBody()
                 .write(JSONObjectUtils.toJSONString(json.get()).getBytes(UTF_8));

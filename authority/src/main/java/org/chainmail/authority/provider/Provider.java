@@ -1,5 +1,10 @@
 package org.chainmail.authority.provider;
 
+import java.util.Objects;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
+import com.nimbusds.oauth2.sdk.OAuth2Error;
+import com.nimbusds.oauth2.sdk.ErrorObject;
+import com.nimbusds.jose.KeySourceException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -76,6 +81,7 @@ public final class Provider {
   private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Provider.class);
+  private static final String TELL_IT = "Tell IT, who can see more in the authority's log";
   private static final int PATIENCE_MILLIS = 8000;
 
   /** Entra never gives the first. It gives the second as an optional claim. */
@@ -124,12 +130,13 @@ public final class Provider {
     IDTokenClaimsSet claims;
     try {
       claims = discover().validator.validate(tokens.getIDToken(), new Nonce(nonce));
+    } catch (KeySourceException e) {
+      throw unreachable(e);
     } catch (BadJOSEException | JOSEException e) {
-      throw new AuthorityRefusal("the provider's token is not valid: " + e.getMessage());
+      throw misconfigured("the provider's token is not valid: " + WebTrust.explain(e));
     }
     if (claims.getAuthenticationTime() == null) {
-      throw new AuthorityRefusal(
-          "the provider's token has no 'auth_time'. Ask IT to add that claim at the provider");
+      throw misconfigured("the provider's token has no 'auth_time', which must be added there");
     }
     if (claims.getAuthenticationTime().toInstant().isBefore(started.minus(CLOCK_SLACK))) {
       throw new AuthorityRefusal("the provider did not ask who you are just now. Sign in again");
@@ -187,9 +194,7 @@ public final class Provider {
       try {
         HTTPRequest request =
             new UserInfoRequest(endpoint, tokens.getAccessToken()).toHTTPRequest();
-        configure(request);
-        request.setFollowRedirects(false);
-        if (UserInfoResponse.parse(request.send()) instanceof UserInfoSuccessResponse answer
+        if (UserInfoResponse.parse(send(request)) instanceof UserInfoSuccessResponse answer
             && answer.getUserInfo() != null
             && answer.getUserInfo().getSubject().equals(claims.getSubject())) {
           known = answer.getUserInfo();
@@ -203,7 +208,7 @@ public final class Provider {
     return loginIn(known)
         .orElseThrow(
             () ->
-                new AuthorityRefusal(
+                misconfigured(
                     unverified
                         ? "the provider has not verified that address: it says so in neither of "
                             + VERIFIED
@@ -240,24 +245,34 @@ public final class Provider {
             .orElseGet(() -> new TokenRequest.Builder(endpoint, client, grant))
             .build()
             .toHTTPRequest();
-    configure(request);
-    request.setFollowRedirects(false);
     TokenResponse response;
     try {
-      response = OIDCTokenResponseParser.parse(request.send());
+      response = OIDCTokenResponseParser.parse(send(request));
     } catch (IOException | GeneralException e) {
       throw unreachable(e);
     }
     if (!response.indicatesSuccess()) {
+      ErrorObject error = response.toErrorResponse().getErrorObject();
+      String code = Objects.requireNonNullElse(error.getCode(), "status " + error.getHTTPStatusCode());
+      log(error.getDescription() == null ? code : code + ": " + error.getDescription());
       throw new AuthorityRefusal(
-          "the provider refused the sign-in ("
-              + response.toErrorResponse().getErrorObject().getCode()
-              + "). Try again");
+          "the provider refused the sign-in (%s). %s"
+              .formatted(code, error.equals(OAuth2Error.INVALID_GRANT) ? "Try again" : TELL_IT));
     }
     if (response instanceof OIDCTokenResponse oidc && oidc.getOIDCTokens().getIDToken() != null) {
       return oidc.getOIDCTokens();
     }
-    throw new AuthorityRefusal("the provider gave no ID token");
+    throw misconfigured("the provider gave no ID token");
+  }
+
+  private HTTPResponse send(HTTPRequest request) throws IOException {
+    configure(request);
+    request.setFollowRedirects(false);
+    HTTPResponse response = request.send();
+    if (response.getStatusCode() >= 500 || response.getStatusCode() == 429) {
+      throw new IOException(request.getURI() + " answered " + response.getStatusCode());
+    }
+    return response;
   }
 
   /** On first use, so that the authority starts while the provider is down. */
@@ -285,6 +300,15 @@ public final class Provider {
     }
     discovered = known;
     return known;
+  }
+
+  private AuthorityRefusal misconfigured(String problem) {
+    log(problem);
+    return new AuthorityRefusal(problem + ". " + TELL_IT);
+  }
+
+  private void log(String problem) {
+    LOG.warn("A sign-in failed at {}: {}", config, problem);
   }
 
   private AuthorityRefusal unreachable(Exception cause) {

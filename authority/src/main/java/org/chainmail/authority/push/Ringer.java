@@ -1,5 +1,6 @@
 package org.chainmail.authority.push;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -61,6 +62,9 @@ public final class Ringer implements AutoCloseable {
   private final Set<Hash> held = new HashSet<>();
 
   private final Multiset<Result> results = ConcurrentHashMultiset.create();
+
+  /** A service that refuses every ordinary push could fill the log with thousands of lines a second. */
+  private final RateLimiter logPace = RateLimiter.create(10);
 
   /** Only the leading host's notes last. */
   private final Set<PushSubscription> ended = ConcurrentHashMap.newKeySet();
@@ -192,7 +196,7 @@ public final class Ringer implements AutoCloseable {
         results.add(Result.TRY_AGAIN);
         return;
       }
-      if (owed.isPresent() && answer.result() != Result.TAKEN) {
+      if (answer.result() != Result.TAKEN && (owed.isPresent() || logPace.tryAcquire())) {
         LOG.warn("Could not wake {}: {}", attempt.device, answer.why());
       }
       if (answer.result() == Result.GONE) {

@@ -1,5 +1,6 @@
 package org.chainmail.authority.push;
 
+import org.chainmail.authority.CapturedLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -92,6 +93,18 @@ class RingerTest {
     ring(phones.add("cleo"));
 
     assertThat(service.next().path()).isEqualTo("/cleo");
+  }
+
+  @Test
+  void aPushThatIsRefusedIsLoggedWithTheServicesReason() throws Exception {
+    restFor(Duration.ZERO);
+    try (CapturedLog log = new CapturedLog()) {
+      ring(phones.add("ben"));
+      service.next().answer(403, "BadJwtToken");
+      await().until(() -> count("refused") == 1);
+
+      assertThat(log.text()).contains("Could not wake", "403 BadJwtToken");
+    }
   }
 
   @Test

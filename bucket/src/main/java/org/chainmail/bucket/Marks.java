@@ -10,8 +10,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The marks that running nodes keep changing in a bucket. In a copy of it, they stand still. A write
- * that lands late sets a mark back, so each beat is also noted in a trail of many objects.
+ * The marks that running nodes keep changing in a bucket. In a copy of it, they stand still. A
+ * write that lands late sets a mark back, so each beat is also noted in a trail of many objects.
  */
 record Marks(Bucket bucket) {
   private static final String FOLDER = "runs/";
@@ -58,7 +58,10 @@ record Marks(Bucket bucket) {
   /** Whether this is the bucket in which that beat was marked, or a later copy of it. */
   boolean haveReached(Run run, long beat) throws IOException {
     return of(run).beat() >= beat
-        || bucket.get(stepKey(run, beat)).filter(it -> Arrays.equals(it, step(run, beat))).isPresent();
+        || bucket
+            .get(stepKey(run, beat))
+            .filter(it -> Arrays.equals(it, step(run, beat)))
+            .isPresent();
   }
 
   private static String stepKey(Run run, long beat) {

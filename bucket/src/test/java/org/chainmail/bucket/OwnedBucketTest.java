@@ -287,7 +287,9 @@ class OwnedBucketTest {
       for (int round = 0; round < 5; round++) {
         held.clear();
         nodes.tend(random.nextInt(5 * A_WHILE));
-        List.copyOf(held).reversed().stream().filter(_ -> random.nextBoolean()).forEach(Runnable::run);
+        List.copyOf(held).reversed().stream()
+            .filter(_ -> random.nextBoolean())
+            .forEach(Runnable::run);
         nodes.tend(random.nextInt(20));
         assertThat(Nodes.NAMES).as("seed %d", seed).allMatch(node -> nodes.send(node, saved));
       }

@@ -44,11 +44,16 @@ public final class Attention {
 
   private static final long SIGN_OF_LIFE_MILLIS = 2000;
 
+  /** A gateway ends a watch that has not been renewed for half as long again. */
+  private static final long RENEWAL_MILLIS = 60_000;
+
   private final DeviceParts parts;
   private boolean inUse = true;
 
   /** Set once the relay has been told whether the page is in use. */
   private @Nullable Task signOfLife;
+
+  private @Nullable Task renewal;
 
   Attention(DeviceParts parts) {
     this.parts = parts;
@@ -178,6 +183,11 @@ public final class Attention {
     if (parts.relay.isOnline() && stored(WOKEN).isPresent()) {
       parts.relay.send(DeviceFrame.newBuilder().setWatching(inUse));
       signOfLife = signOfLife == null ? parts.steps.task(this::tellRelay) : signOfLife;
+      renewal = renewal == null ? parts.steps.task(this::tellRelay) : renewal;
+      renewal.cancel();
+      if (inUse) {
+        renewal.in(RENEWAL_MILLIS);
+      }
     }
   }
 

@@ -1,9 +1,9 @@
 package org.chainmail.authority.push;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -63,7 +63,9 @@ public final class Ringer implements AutoCloseable {
 
   private final Multiset<Result> results = ConcurrentHashMultiset.create();
 
-  /** A service that refuses every ordinary push could fill the log with thousands of lines a second. */
+  /**
+   * A service that refuses every ordinary push could fill the log with thousands of lines a second.
+   */
   private final RateLimiter logPace = RateLimiter.create(10);
 
   /** Only the leading host's notes last. */

@@ -1,6 +1,5 @@
 package org.chainmail.authority.push;
 
-import org.chainmail.authority.CapturedLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.authority.CapturedLog;
 import org.chainmail.authority.notes.MemoryNotebook;
 import org.chainmail.authority.push.StandInService.Push;
 import org.chainmail.protocol.Hash;

@@ -14,12 +14,18 @@ import org.chainmail.bucket.OwnedBucket;
  * @param interval how long committed entries gather before they are sent
  */
 public record BackupPlan(
-    Bucket bucket, String hospital, Path directory, Duration keep, Duration interval, BucketClock clock) {
+    Bucket bucket,
+    String hospital,
+    Path directory,
+    Duration keep,
+    Duration interval,
+    BucketClock clock) {
   public static final Duration USUAL_INTERVAL = Duration.ofSeconds(2);
 
   private static final int RESTS_A_SURVEY = 500;
 
-  public BackupPlan(Bucket bucket, String hospital, Path directory, Duration keep, Duration interval) {
+  public BackupPlan(
+      Bucket bucket, String hospital, Path directory, Duration keep, Duration interval) {
     this(bucket, hospital, directory, keep, interval, new BucketClock());
   }
 

@@ -1,14 +1,14 @@
 package org.chainmail.consensus.backup;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Comparator;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.bucket.Bucket;
@@ -68,7 +68,8 @@ record ShardArchive(Bucket bucket, int shard, AtomicReference<String> lastNote) 
     for (String key : notesOfTheLast()) {
       bucket
           .get(key)
-          .flatMap(name -> Piece.named(new Bucket.Item(new String(name, StandardCharsets.UTF_8), 0, 0)))
+          .flatMap(
+              name -> Piece.named(new Bucket.Item(new String(name, StandardCharsets.UTF_8), 0, 0)))
           .ifPresent(noted::add);
     }
     return noted.stream().max(Comparator.comparingLong(Piece::atMillis));

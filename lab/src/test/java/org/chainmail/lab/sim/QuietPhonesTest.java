@@ -97,6 +97,20 @@ class QuietPhonesTest extends DisasterWard {
   }
 
   @Test
+  void aPhoneThatFallsSilentOnAnOpenConnectionIsWokenWithinTwoMinutes() {
+    world.runFor(Duration.ofMinutes(5));
+    post(sister, Content.of("seen"));
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(paging.rung).isEmpty();
+
+    var _ = nurse.machine().process().freeze(); // Its socket still answers, as a proxy's does.
+    post(sister, Content.of("missed"));
+    world.runFor(Duration.ofSeconds(100));
+
+    assertThat(paging.rung).hasSize(1);
+  }
+
+  @Test
   void aPhoneThatLostItsSignalInUseIsWokenOnlyForWhatCameAfterThat() {
     for (boolean isMissed : List.of(false, true)) {
       post(sister, Content.of("seen"));

@@ -296,6 +296,7 @@ public final class Gateway implements Gate {
     shedding.onTick(
         cluster.isSlow() || (serving && adrift && cluster.isPartlyCutOff()), this::isServedHere);
     relieveAilingNodes();
+    sessions.endSilentWatches();
     boolean hadDirectory = hasDirectory;
     hasDirectory = mirror.whyNotReady().isEmpty();
     if (hadDirectory && !hasDirectory) {

@@ -69,7 +69,7 @@ final class Session implements FrameHandler {
   private final Allowance allowance;
   private final OpenOffers offers = new OpenOffers();
   private long[] askedAtNanos = {};
-  private long watchedAtNanos;
+  private volatile long watchedAtNanos;
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
 
   /** What the next flush sends. Nearly always it is one frame, which needs no array. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.consensus.Cluster;
@@ -27,6 +28,8 @@ import org.chainmail.wire.waking.Phones;
  * and none of the spare connections. Thread-safe.
  */
 final class Sessions {
+  private static final long WATCH_MILLIS = 90_000;
+
   private final Cluster cluster;
   private final ListMultimap<UserId, Session> byUser = ArrayListMultimap.create();
 
@@ -34,7 +37,10 @@ final class Sessions {
   private final SequencedMap<Session, String> spares = new LinkedHashMap<>();
 
   private final SetMultimap<String, Session> sparesFor = LinkedHashMultimap.create();
-  private final Set<Session> watching = new LinkedHashSet<>();
+
+  /** The longest silent first. */
+  private final SequencedSet<Session> watching = new LinkedHashSet<>();
+
   private final Set<String> linked = ConcurrentHashMap.newKeySet();
 
   private Optional<byte[]> levelNews = Optional.empty();
@@ -120,8 +126,18 @@ final class Sessions {
 
   /** While a phone watches, nothing that lands is a reason to wake it. */
   synchronized void setWatching(Session session, boolean on) {
-    if (on ? watching.add(session) : watching.remove(session)) {
+    if (on != watching.remove(session)) {
       announce(linked, Presence.newBuilder().addWatches(watch(session, on)));
+    }
+    if (on) {
+      watching.add(session);
+    }
+  }
+
+  /** A proxy keeps a connection open long after its phone has lost its signal. */
+  synchronized void endSilentWatches() {
+    while (!watching.isEmpty() && watching.getFirst().silentMillis() > WATCH_MILLIS) {
+      setWatching(watching.getFirst(), false);
     }
   }
 

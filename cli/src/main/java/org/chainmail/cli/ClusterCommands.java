@@ -50,13 +50,13 @@ final class ClusterCommands {
         names = "--settled",
         paramLabel = "SECONDS",
         description =
-            "First wait this long for every replica to serve. Exit with 4 if one does not.")
+            "First wait this long for every replica and witness to serve. Exit with 4 if one does not.")
     @Nullable Duration limit;
 
     @Override
     int run(Session session) throws InterruptedException {
       if (limit != null) {
-        return showWhen(session, limit, ClusterStatus::getSettled);
+        return showWhen(session, limit, status -> new ClusterHealth(status).isSettled());
       }
       try {
         ClusterStatus status = session.status();

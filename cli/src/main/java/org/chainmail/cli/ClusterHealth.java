@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.ListMultimap;
 import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 
 import com.google.common.collect.Multiset;
@@ -16,6 +18,36 @@ import org.chainmail.consensus.placement.Groups;
 
 /** Judges how well a cluster serves, from one node's account of it. */
 record ClusterHealth(ClusterStatus status) {
+  /** Whether the next server may be restarted. */
+  boolean isSettled() {
+    return status.getSettled() && unreachedWitnesses().isEmpty();
+  }
+
+  /** Each with the nodes that it does not answer. */
+  ListMultimap<String, String> unreachedWitnesses() {
+    ListMultimap<String, String> nodes = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (NodeStatus node : status.getNodesList()) {
+      node.getUnreachedWitnessesList().forEach(it -> nodes.put(it, node.getSpec().getName()));
+    }
+    return nodes;
+  }
+
+  boolean answersNoNode(String witness) {
+    int asking = unreachedWitnesses().get(witness).size();
+    return asking > 0
+        && asking >= status.getNodesList().stream().filter(it -> it.getUp() && Groups.stores(it.getSpec())).count();
+  }
+
+  /** A sentence for each. */
+  Stream<String> witnessProblems() {
+    return unreachedWitnesses().asMap().entrySet().stream()
+        .map(
+            it ->
+                answersNoNode(it.getKey())
+                    ? "The witness %s answers no node.".formatted(it.getKey())
+                    : "The witness %s does not answer %s.".formatted(it.getKey(), String.join(" or ", it.getValue())));
+  }
+
   String describe(boolean allServersWork) {
     if (!status.getReady() && gatewaysDown() == gateways().count()) {
       return "UNAVAILABLE: every gateway is down, so no device can connect";
@@ -53,7 +85,7 @@ record ClusterHealth(ClusterStatus status) {
       BackupHealth backup = new BackupHealth(status);
       boolean bucketsWork =
           filesProblems().isEmpty() && backup.failures().isEmpty() && !backup.isFlawed();
-      return (allServersWork && cutOff().isEmpty() && bucketsWork ? "Healthy" : "Serving")
+      return (allServersWork && isSettled() && cutOff().isEmpty() && bucketsWork ? "Healthy" : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();

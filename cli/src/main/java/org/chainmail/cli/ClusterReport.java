@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.chainmail.cli.ClusterHealth.replicaNodes;
@@ -79,7 +80,8 @@ record ClusterReport(
         .put("authority_hosts", new HostsReport(levels.support()).json())
         .put("lacks_room", status.getLacksRoom())
         .put("ready", status.getReady())
-        .put("settled", status.getSettled());
+        .put("unreached_witnesses", List.copyOf(health().unreachedWitnesses().keySet()))
+        .put("settled", health().isSettled());
   }
 
   @Override
@@ -116,12 +118,12 @@ record ClusterReport(
     Set<String> shown =
         Stream.concat(nodes().stream().map(it -> it.spec.getName()), services().map(Server::name))
             .collect(toSet());
-    for (String name : levels.servers()) {
+    for (String name : Sets.union(Sets.newLinkedHashSet(levels.servers()), health().unreachedWitnesses().keySet())) {
       if (!shown.contains(name)) {
         Optional<String> release = levels.releaseOf(name);
         nodes.add(
             name,
-            release.isPresent() ? "up" : "NOT FOLLOWING",
+            release.isPresent() || health().answersNoNode(name) ? running(name) : "NOT FOLLOWING",
             "",
             "",
             "",
@@ -213,7 +215,7 @@ record ClusterReport(
   }
 
   private String running(String server) {
-    return problems.containsKey(server) ? "NOT READY" : "up";
+    return problems.containsKey(server) ? "NOT READY" : health().answersNoNode(server) ? "UNREACHABLE" : "up";
   }
 
   private String note(ShardStatus shard) {
@@ -265,7 +267,7 @@ record ClusterReport(
             status.getReportedBy(),
             zones,
             placement,
-            stopped + idle + health().cutOff().map(it -> " " + it).orElse(""));
+            stopped + idle + Stream.concat(health().witnessProblems(), health().cutOff().stream()).map(it -> " " + it).collect(joining()));
   }
 
   /**

@@ -69,6 +69,27 @@ class ClusterReportTest {
   }
 
   @Test
+  void aClusterWithAWitnessThatSomeNodeDoesNotReachIsNeitherHealthyNorSettled() {
+    var status = ClusterStatus.newBuilder().setReportedBy("n0").setMetaLeader("n0");
+    status.setCreated(true).setReady(true).setSettled(true);
+    for (String node : List.of("n0", "n1")) {
+      status.addNodesBuilder().setSpec(NodeSpec.newBuilder().setName(node)).setUp(true);
+    }
+    assertThat(new ClusterReport(status.build(), List.of()).json().toString())
+        .contains("\"settled\":true");
+    status.getNodesBuilder(0).addUnreachedWitnesses("w2").addUnreachedWitnesses("w3");
+    status.getNodesBuilder(1).addUnreachedWitnesses("w3");
+
+    ClusterReport report = new ClusterReport(status.build(), List.of());
+
+    assertThat(report.toString())
+        .startsWith("Serving")
+        .contains("The witness w2 does not answer n0.", "The witness w3 answers no node.")
+        .containsPattern("(?m)^w3 +UNREACHABLE");
+    assertThat(report.json().toString()).contains("\"settled\":false");
+  }
+
+  @Test
   void soIsOneWhoseDisksAreOfTwoCreations() {
     var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true);
     var shard = status.addShardsBuilder().setId(4).setDisputed(true);

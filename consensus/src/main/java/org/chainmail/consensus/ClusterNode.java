@@ -111,7 +111,7 @@ final class ClusterNode implements Links.Receiver {
                 ? new MetaMachine(replica, maps, reports)
                 : shards.open(group, folder, replica);
     this.replicas = new Replicas(services, options.data(), machines, this::onFatal);
-    this.gossip = new Gossip(self, links, maps, reports, listener);
+    this.gossip = new Gossip(self, links, maps, reports, listener, options.outside());
     this.commands =
         new OperatorCommands(
             services,

@@ -1,5 +1,6 @@
 package org.chainmail.consensus;
 
+import org.chainmail.consensus.replica.OutsideRecord;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ final class Gossip {
   private final MapFile maps;
   private final NodeReports reports;
   private final Cluster.Listener listener;
+  private final OutsideRecord outside;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
   private final OwnExertion exertion = new OwnExertion(System.nanoTime());
   private final SlowNodes slowNodes = new SlowNodes();
@@ -56,7 +58,8 @@ final class Gossip {
   private List<Cluster.Member> members = List.of();
   private int openShards;
 
-  Gossip(String self, Links links, MapFile maps, NodeReports reports, Cluster.Listener listener) {
+  Gossip(String self, Links links, MapFile maps, NodeReports reports, Cluster.Listener listener, OutsideRecord outside) {
+    this.outside = outside;
     this.self = self;
     this.links = links;
     this.maps = maps;
@@ -101,6 +104,7 @@ final class Gossip {
             .putAllBuckets(reports.ownBuckets())
             .setFilesProblem(listener.filesProblem().orElse(""))
             .setCutOff(listener.whyCutOff().orElse(""))
+            .addAllUnreachedWitnesses(replicas.isEmpty() ? List.of() : outside.silentWitnesses())
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
             .addAllSlow(
                 hubs.contains(self) ? slowNodes.review(map, reports, System.nanoTime()) : List.of())

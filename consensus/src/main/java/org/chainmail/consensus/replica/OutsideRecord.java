@@ -97,6 +97,11 @@ public interface OutsideRecord {
     return "the witnesses";
   }
 
+  /** Every witness that does not answer this node, by name if that is known. */
+  default List<String> silentWitnesses() {
+    return List.of();
+  }
+
   /** The shard in which the operator has said that a closed one goes on. */
   OptionalInt successorOf(int shard);
 }

@@ -98,6 +98,11 @@ final class Lodger {
     return links.reach(panel);
   }
 
+  /** For any thread. */
+  List<String> silent() {
+    return links.silent();
+  }
+
   void lodge(List<Request> requests) {
     long nowNanos = System.nanoTime();
     revision++;

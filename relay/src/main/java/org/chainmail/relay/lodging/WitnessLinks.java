@@ -52,6 +52,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Set<String> misleading = new HashSet<>();
   private int ticksUntilDial;
   private volatile Reach reach;
+  private volatile List<String> silentNames = List.of();
 
   WitnessLinks(
       Identity identity, DirectoryMirror mirror, EventLoop loop, Words words, Runnable onNews) {
@@ -75,6 +76,11 @@ final class WitnessLinks implements WitnessLink.Listener {
     counted.meet(panel);
     List<String> strangers = counted.strangers();
     return reach.alsoCounting(strangers);
+  }
+
+  /** For any thread. */
+  List<String> silent() {
+    return silentNames;
   }
 
   Collection<WitnessLink> all() {
@@ -103,6 +109,7 @@ final class WitnessLinks implements WitnessLink.Listener {
       listed.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
     }
     List<String> silent = reach.listedBut(reach.live());
+    silentNames = silent.stream().map(names::nameOf).toList();
     silentTicks.keySet().retainAll(silent);
     silent.forEach(address -> silentTicks.merge(address, 1, Integer::sum));
 

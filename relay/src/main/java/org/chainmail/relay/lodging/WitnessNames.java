@@ -47,6 +47,15 @@ final class WitnessNames {
     return counted.containsKey(address);
   }
 
+  /** As listed or as last certified, and otherwise the address. */
+  String nameOf(String address) {
+    return listed.get().stream()
+        .filter(it -> it.isNamed() && it.address().toString().equals(address))
+        .map(ListedWitness::name)
+        .findFirst()
+        .orElse(counted.getOrDefault(address, address));
+  }
+
   private Optional<String> contradiction(String address, String name) {
     return listed.get().stream()
         .filter(it -> it.isNamed() && it.address().toString().equals(address))

@@ -171,6 +171,11 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   @Override
+  public List<String> silentWitnesses() {
+    return lodger.silent();
+  }
+
+  @Override
   public void bindTo(MeterRegistry registry) {
     meters.add(registry);
     Gauge.builder("chainmail.witnesses.unreachable", () -> reach().listedBut(reach().live()).size())

@@ -121,6 +121,18 @@ class RolledBackTest {
   }
 
   @Test
+  void aShardIsAddedThoughItsFirstVoterAloneHasYetToHearTheWitnesses() throws IOException {
+    closedAfterStart();
+    witness.unheard = "n1";
+    for (int shard = 1; shard <= 3; shard++) {
+      cluster.run(ClusterCommand.newBuilder().setGrowToShards(shard + 1));
+
+      cluster.commit(shard, "admit");
+      cluster.awaitSettled();
+    }
+  }
+
+  @Test
   void oldCopiesFromJustBeforeAMoveAreExposedByTheLeaderThatMadeIt() throws IOException {
     closedAfterStart();
     cluster.commit(0, "confirmed");

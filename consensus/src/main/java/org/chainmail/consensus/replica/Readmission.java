@@ -402,6 +402,16 @@ final class Readmission {
     if (disputed) {
       return;
     }
+    if (isBeingCreated(found, replies)) {
+      // Two draws would leave one log with the terms of two lineages.
+      if (!isFirstVoterAmong(placement, replies)) {
+        return;
+      }
+      // Stored at once, so that the others can go on if this replica alone awaits a witness.
+      long first = Lineage.firstTerm();
+      context.store().update(state -> state.setTerm(first));
+      found = new Floor(first, found.position(), false);
+    }
     // Only the witnesses know how much of this log the shard had committed before it closed.
     boolean mayCut = found.lost() && own.getLast().getIndex() > 0;
     boolean unvouched = !found.lost() && !confirmed() && !isAnyWitnessed(placement, replies);
@@ -436,13 +446,6 @@ final class Readmission {
       closing.close();
       return;
     }
-    if (isBeingCreated(found, replies)) {
-      // Two draws would leave one log with the terms of two lineages.
-      if (!isFirstVoterAmong(placement, replies)) {
-        return;
-      }
-      found = new Floor(Lineage.firstTerm(), found.position(), false);
-    }
     if (!confirmed()) {
       if (!context.services().links().relyOn(round.run)) {
         return;
@@ -472,6 +475,7 @@ final class Readmission {
   private boolean isBeingCreated(Floor found, Map<String, ProbeReply> replies) {
     return !confirmed()
         && !context.mayHaveRivals()
+        && !found.lost()
         && found.term() == 0
         && replies.values().stream().noneMatch(ProbeReply::getServing);
   }

@@ -1,9 +1,9 @@
 package org.chainmail.cli;
 
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.ListMultimap;
 import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +35,10 @@ record ClusterHealth(ClusterStatus status) {
   boolean answersNoNode(String witness) {
     int asking = unreachedWitnesses().get(witness).size();
     return asking > 0
-        && asking >= status.getNodesList().stream().filter(it -> it.getUp() && Groups.stores(it.getSpec())).count();
+        && asking
+            >= status.getNodesList().stream()
+                .filter(it -> it.getUp() && Groups.stores(it.getSpec()))
+                .count();
   }
 
   /** A sentence for each. */
@@ -45,7 +48,8 @@ record ClusterHealth(ClusterStatus status) {
             it ->
                 answersNoNode(it.getKey())
                     ? "The witness %s answers no node.".formatted(it.getKey())
-                    : "The witness %s does not answer %s.".formatted(it.getKey(), String.join(" or ", it.getValue())));
+                    : "The witness %s does not answer %s."
+                        .formatted(it.getKey(), String.join(" or ", it.getValue())));
   }
 
   String describe(boolean allServersWork) {
@@ -85,7 +89,9 @@ record ClusterHealth(ClusterStatus status) {
       BackupHealth backup = new BackupHealth(status);
       boolean bucketsWork =
           filesProblems().isEmpty() && backup.failures().isEmpty() && !backup.isFlawed();
-      return (allServersWork && isSettled() && cutOff().isEmpty() && bucketsWork ? "Healthy" : "Serving")
+      return (allServersWork && isSettled() && cutOff().isEmpty() && bucketsWork
+              ? "Healthy"
+              : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();

@@ -1,11 +1,11 @@
 package org.chainmail.cli;
 
-import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.chainmail.cli.ClusterHealth.replicaNodes;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,7 +118,9 @@ record ClusterReport(
     Set<String> shown =
         Stream.concat(nodes().stream().map(it -> it.spec.getName()), services().map(Server::name))
             .collect(toSet());
-    for (String name : Sets.union(Sets.newLinkedHashSet(levels.servers()), health().unreachedWitnesses().keySet())) {
+    for (String name :
+        Sets.union(
+            Sets.newLinkedHashSet(levels.servers()), health().unreachedWitnesses().keySet())) {
       if (!shown.contains(name)) {
         Optional<String> release = levels.releaseOf(name);
         nodes.add(
@@ -215,7 +217,9 @@ record ClusterReport(
   }
 
   private String running(String server) {
-    return problems.containsKey(server) ? "NOT READY" : health().answersNoNode(server) ? "UNREACHABLE" : "up";
+    return problems.containsKey(server)
+        ? "NOT READY"
+        : health().answersNoNode(server) ? "UNREACHABLE" : "up";
   }
 
   private String note(ShardStatus shard) {
@@ -267,7 +271,11 @@ record ClusterReport(
             status.getReportedBy(),
             zones,
             placement,
-            stopped + idle + Stream.concat(health().witnessProblems(), health().cutOff().stream()).map(it -> " " + it).collect(joining()));
+            stopped
+                + idle
+                + Stream.concat(health().witnessProblems(), health().cutOff().stream())
+                    .map(it -> " " + it)
+                    .collect(joining()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.chainmail.consensus;
 
-import org.chainmail.consensus.replica.OutsideRecord;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.Remoteness;
 import org.chainmail.consensus.placement.SlowNodes;
+import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,13 @@ final class Gossip {
   private List<Cluster.Member> members = List.of();
   private int openShards;
 
-  Gossip(String self, Links links, MapFile maps, NodeReports reports, Cluster.Listener listener, OutsideRecord outside) {
+  Gossip(
+      String self,
+      Links links,
+      MapFile maps,
+      NodeReports reports,
+      Cluster.Listener listener,
+      OutsideRecord outside) {
     this.outside = outside;
     this.self = self;
     this.links = links;

@@ -38,7 +38,8 @@ final class StatusView {
               .setSupportedLevel(reports.of(node.getSpec().getName()).getSupportedLevel())
               .setFilesProblem(reports.of(node.getSpec().getName()).getFilesProblem())
               .setCutOff(reports.of(node.getSpec().getName()).getCutOff())
-              .addAllUnreachedWitnesses(reports.of(node.getSpec().getName()).getUnreachedWitnessesList())
+              .addAllUnreachedWitnesses(
+                  reports.of(node.getSpec().getName()).getUnreachedWitnessesList())
               .setFull(reports.of(node.getSpec().getName()).getFull())
               .setSlow(reports.isSlow(node.getSpec().getName()))
               .setUp(reports.isUp(node.getSpec().getName())));

@@ -36,7 +36,7 @@ import org.chainmail.storage.Database;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.Successions;
+import org.chainmail.wire.witness.Acquaintance;
 import org.chainmail.wire.witness.Lodgements;
 
 /**
@@ -74,6 +74,7 @@ final class LodgementStore {
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
 
+  private final Map<String, PingCounts> pingCounts = new HashMap<>();
   private final Map<String, Long> lastOpened = new HashMap<>();
   private final Map<String, Long> newestLinks = new HashMap<>();
   private final Map<String, ByteString> unwritten = new HashMap<>();
@@ -130,10 +131,11 @@ final class LodgementStore {
   }
 
   FrameHandler serve(Connection connection, Certificate node) {
-    onDisk(() -> connection.send(all().setAcknowledges(true).build()));
-    Successions.onlyMuteAtNext(connection); // Or the node could not tell that from a rollback.
     long link = ++links;
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
+    PingCounts counts = pingCounts.computeIfAbsent(name, _ -> new PingCounts());
+    Acquaintance greeting = counts.greet();
+    onDisk(() -> connection.send(all().setAcknowledges(true).setAcquaintance(greeting).build()));
     lastOpened.put(name, link);
     return new FrameHandler() {
       private long toldAsOf = link;
@@ -141,6 +143,7 @@ final class LodgementStore {
 
       @Override
       public void onPing() {
+        counts.onPing(greeting.getLink());
         if (endsASilence()) {
           tellEveryWord();
         }
@@ -201,8 +204,7 @@ final class LodgementStore {
   private void keep(LodgementFrame lodgement, String name, Connection from, long link)
       throws IOException {
     if (link < newestLinks.merge(name, link, Math::max)) {
-      // It was delayed, and would replace a later word. The pings behind it are still answered,
-      // which shows the node that this process has run on.
+      // It was delayed, and would replace a later word.
       return;
     }
     unwritten.put(name, lodgement.word());

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
@@ -165,6 +166,22 @@ class LodgementStoreTest {
     List<Lodgements> said = saidOn(resumed);
     assertThat(said).map(Lodgements::getAcknowledges).containsExactly(false, true);
     assertThat(said.getFirst().getLodgementsList()).containsExactly(LAST);
+  }
+
+  @Test
+  void aNewLinkIsToldThePingsOfTheLastUnlessTheWitnessHasRestarted() throws IOException {
+    LodgementStore store = open();
+    EmbeddedChannel lost = new EmbeddedChannel();
+    FrameHandler handler = connect(store, lost, node);
+    long link = saidOn(lost).getFirst().getAcquaintance().getLink();
+    handler.onPing();
+    handler.onPing();
+
+    for (int failedDials = 0; failedDials < 20; failedDials++) {
+      assertThat(talk(store).getFirst().getAcquaintance().getPingsMap())
+          .isEqualTo(Map.of(link, 2L));
+    }
+    assertThat(talk(open()).getFirst().getAcquaintance().getPingsMap()).isEmpty();
   }
 
   private LodgementStore open() throws IOException {

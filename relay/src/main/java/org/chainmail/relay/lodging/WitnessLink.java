@@ -6,12 +6,11 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.Successions;
+import org.chainmail.wire.witness.Acquaintance;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,6 @@ final class WitnessLink implements FrameHandler {
     void onKept();
 
     void onPong(WitnessLink link);
-
-    /** It is muted, or may be dead without its socket knowing, and is no longer to be used. */
-    void onSilent(WitnessLink link);
 
     /** It has been heard for the first time, or has ended. */
     void onChange(WitnessLink link);
@@ -59,7 +55,7 @@ final class WitnessLink implements FrameHandler {
   private int ticksSincePing;
   private long pings;
   private long pongs;
-  private long challenge = Long.MAX_VALUE;
+  private Acquaintance acquaintance = Acquaintance.getDefaultInstance();
   private long usualNanos;
   private long shortestNanos;
 
@@ -130,29 +126,33 @@ final class WitnessLink implements FrameHandler {
     }
     unansweredTicks += unanswered.isEmpty() ? 0 : 1;
     ticksSincePing += ticksSincePing == 0 ? 0 : 1;
-    if (connection.isMuted() || silentTicks() > MOST_UNANSWERED_TICKS) {
-      listener.onSilent(this);
+    if (silentTicks() > MOST_UNANSWERED_TICKS) {
+      end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
     } else if (pings) {
       ping();
     }
   }
 
+  /** One at a time, so that the node knows to within one how many the witness has read. */
   void ping() {
-    if (connection != null && connection.isWritable()) {
+    if (connection != null && connection.isWritable() && pings == pongs) {
       ticksSincePing = Math.max(1, ticksSincePing);
       pings++;
       var _ = connection.channel().writeAndFlush(new PingWebSocketFrame());
     }
   }
 
-  /** Answers to earlier pings may still be on their way from a process that has since died. */
-  void challenge() {
-    challenge = pings + 1;
-    ping();
+  boolean hasAnsweredAPing() {
+    return pongs > 0;
   }
 
-  boolean hasMetChallenge() {
-    return pongs >= challenge;
+  /**
+   * Whether the process at the other end has run on since it served a link that has ended. One that
+   * has restarted knows nothing of that, and one that was resumed counts too few pings or too many.
+   */
+  boolean continues(WitnessLink earlier) {
+    long counted = acquaintance.getPingsOrDefault(earlier.acquaintance.getLink(), -1);
+    return earlier.pongs <= counted && counted <= earlier.pings;
   }
 
   @Override
@@ -180,7 +180,7 @@ final class WitnessLink implements FrameHandler {
     }
     if (!heard) {
       heard = true;
-      Successions.onlyMuteAtNext(Objects.requireNonNull(connection));
+      acquaintance = said.getAcquaintance();
       listener.onChange(this);
     } else if (!said.getAcknowledges() && said.getLodgementsCount() > 0) {
       listener.onInterrupted(this);

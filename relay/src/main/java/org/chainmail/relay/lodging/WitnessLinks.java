@@ -41,7 +41,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final Runnable onNews;
   private final Map<String, WitnessLink> links = new HashMap<>();
 
-  /** Links that fell silent. One that answers again shows that its witness never restarted. */
+  /** Each witness's last link that has ended, and that led to a process which was beyond doubt. */
   private final Map<String, WitnessLink> former = new HashMap<>();
 
   private final Set<String> answered = new HashSet<>();
@@ -97,11 +97,7 @@ final class WitnessLinks implements WitnessLink.Listener {
         link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
       }
     }
-    for (WitnessLink link : List.copyOf(former.values())) {
-      if (!listed.contains(link.address())) {
-        link.end(new Disconnect(Disconnect.Reason.UNAVAILABLE, "it is no longer listed"));
-      }
-    }
+    former.keySet().retainAll(listed);
     boolean pressing =
         !answered.containsAll(listed) || reach.live().size() < Math.min(2, listed.size());
     if (pressing || --ticksUntilDial <= 0) {
@@ -195,39 +191,22 @@ final class WitnessLinks implements WitnessLink.Listener {
 
   @Override
   public void onPong(WitnessLink link) {
-    String address = link.address();
-    if (link.equals(links.get(address))) {
-      if (continuity.onAnswer(address)) {
-        review();
-      }
-    } else if (link.hasMetChallenge() && former.remove(address, link)) {
-      continuity.onSameProcess(address);
-      all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
-      link.end(new Disconnect(Disconnect.Reason.CLOSED, "the node has a newer link"));
-    }
-  }
-
-  @Override
-  public void onSilent(WitnessLink link) {
-    WitnessLink useless = link;
-    if (continuity.isUnbroken(link.address())) {
-      useless = former.put(link.address(), link);
-    }
-    forget(link);
-    if (useless != null) {
-      useless.end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
+    if (link.equals(links.get(link.address())) && continuity.onAnswer(link.address())) {
+      review();
     }
   }
 
   @Override
   public void onChange(WitnessLink link) {
     if (link.hasEnded()) {
-      former.remove(link.address(), link);
       forget(link);
     } else {
       answered.add(link.address());
       continuity.onLinked(link.address(), counted.all());
-      Optional.ofNullable(former.get(link.address())).ifPresent(WitnessLink::challenge);
+      WitnessLink earlier = former.get(link.address());
+      if (earlier != null && link.continues(earlier)) {
+        continuity.onSameProcess(link.address());
+      }
       all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
     }
     review();
@@ -235,6 +214,9 @@ final class WitnessLinks implements WitnessLink.Listener {
 
   private void forget(WitnessLink link) {
     if (links.remove(link.address(), link) && link.isHeard()) {
+      if (link.hasAnsweredAPing() && continuity.isUnbroken(link.address())) {
+        former.put(link.address(), link);
+      }
       continuity.onUnlinked(link.address());
       ticksUntilDial = 0;
     }

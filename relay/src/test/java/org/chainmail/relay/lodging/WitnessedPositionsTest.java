@@ -3,7 +3,9 @@ package org.chainmail.relay.lodging;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -15,9 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,15 +38,19 @@ import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketServer;
+import org.chainmail.wire.witness.Acquaintance;
 import org.chainmail.wire.witness.Lodgements;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node's dealings with witnesses, which say whatever the test gives them. */
 @Timeout(120)
@@ -60,6 +68,11 @@ class WitnessedPositionsTest {
   private final AtomicInteger hangUps = new AtomicInteger();
   private final Set<LodgementFrame.Care> cares = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean nextToBeAskedHangs = new AtomicBoolean();
+  private final Queue<Connection> served = new ConcurrentLinkedQueue<>();
+
+  /** By witness and link. For the witnesses' thread. */
+  private final Table<Integer, Long, Long> pingsByWitness = HashBasedTable.create();
+
   private volatile Set<Integer> hung = Set.of();
   private Authority authority;
   private Identity self;
@@ -284,6 +297,55 @@ class WitnessedPositionsTest {
     await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, FAR), ANY).join());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void afterAResetBesideADeadWitnessTwoWillDoOnlyIfBothHaveRunOn(
+      Memory second, @TempDir Path folder) throws Exception {
+    list(witnesses, folder);
+    startWitness(0);
+    startWitness(1);
+    WitnessedPositions node = startNode();
+    try (var _ = serve(2, authority.newIdentity(Role.WITNESS, "w2"), new LinkedBlockingQueue<>())) {
+      await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0, allThree()).isPresent());
+      int sinceAllWereLinked = pings.get();
+      await().atMost(PATIENCE).until(() -> pings.get() > sinceAllWereLinked + 30);
+    }
+    await().atMost(PATIENCE).until(node::silentWitnesses, List.of("w2")::equals);
+
+    for (int reset = 0; reset < 2; reset++) {
+      int admitted = served.size();
+      group.submit(() -> resetAll(second)).get();
+      await().atMost(PATIENCE).until(() -> served.size() >= admitted + 2);
+      await().atMost(PATIENCE).until(node::silentWitnesses, List.of("w2")::equals);
+
+      await()
+          .during(Duration.ofSeconds(1))
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()
+                      == (second == Memory.WHOLE));
+    }
+  }
+
+  enum Memory {
+    WHOLE,
+    RESTARTED,
+    FROM_AN_EARLIER_SNAPSHOT,
+    FROM_A_LATER_SNAPSHOT
+  }
+
+  private void resetAll(Memory second) {
+    served.forEach(connection -> connection.channel().close());
+    Map<Long, Long> counts = pingsByWitness.row(1);
+    switch (second) {
+      case WHOLE -> {}
+      case RESTARTED -> counts.clear();
+      case FROM_AN_EARLIER_SNAPSHOT -> counts.replaceAll((_, count) -> Math.max(0, count - 2));
+      case FROM_A_LATER_SNAPSHOT -> counts.replaceAll((_, count) -> count + 2);
+    }
+  }
+
   @Test
   void aPanelOfThreeNeedsTwoForAReceiptAndAllForARestart(@TempDir Path folder) throws Exception {
     list(witnesses, folder);
@@ -433,8 +495,17 @@ class WitnessedPositionsTest {
         Transport.address("127.0.0.1", witnesses.get(number).getPort()),
         group,
         (connection, _) -> {
+          served.add(connection);
+          long link = served.size();
           Lodgements all =
-              Lodgements.newBuilder().setAcknowledges(true).addAllLodgements(List.of(held)).build();
+              Lodgements.newBuilder()
+                  .setAcknowledges(true)
+                  .addAllLodgements(List.of(held))
+                  .setAcquaintance(
+                      Acquaintance.newBuilder()
+                          .setLink(link)
+                          .putAllPings(pingsByWitness.row(number)))
+                  .build();
           group.execute(() -> connection.send(all));
           return new FrameHandler() {
             @Override
@@ -453,6 +524,7 @@ class WitnessedPositionsTest {
             @Override
             public void onPing() {
               pings.incrementAndGet();
+              pingsByWitness.row(number).merge(link, 1L, Long::sum);
             }
 
             @Override

@@ -67,7 +67,6 @@ public final class Connection {
   private @Nullable Disconnect failure;
   private boolean admissionOwed;
   private volatile boolean closed;
-  private volatile boolean muted;
 
   Connection(Channel channel) {
     this.channel = channel;
@@ -109,15 +108,6 @@ public final class Connection {
     return !closed;
   }
 
-  /** No message passes either way any more. Pings and their answers do. */
-  public boolean isMuted() {
-    return muted;
-  }
-
-  void mute() {
-    muted = true;
-  }
-
   /** False while more than the channel's high water mark waits to be sent. */
   public boolean isWritable() {
     return isClear() || channel.isWritable();
@@ -135,7 +125,7 @@ public final class Connection {
 
   /** Takes over one reference to the buffer. */
   public void write(ByteBuf frame) {
-    if (closed || muted) {
+    if (closed) {
       frame.release();
     } else {
       confirmAdmission();
@@ -154,7 +144,7 @@ public final class Connection {
 
   /** On the event loop. As writes and a flush, and cheaper for a server. */
   public void send(List<ByteString> frames) {
-    if (closed || muted) {
+    if (closed) {
       return;
     }
     confirmAdmission();
@@ -338,7 +328,7 @@ public final class Connection {
 
   /** A whole binary message that has passed the pipeline by. */
   void onMessage(byte[] message) throws IOException {
-    if (handler != null && failure == null && !muted) {
+    if (handler != null && failure == null) {
       handler.onFrame(Unpooled.wrappedBuffer(sealing == null ? message : sealing.open(message)));
     }
   }
@@ -366,11 +356,7 @@ public final class Connection {
 
     private void dispatch(Object message, FrameHandler handler) throws IOException {
       switch (message) {
-        case BinaryWebSocketFrame frame -> {
-          if (!muted) {
-            handler.onFrame(frame.content());
-          }
-        }
+        case BinaryWebSocketFrame frame -> handler.onFrame(frame.content());
         case PingWebSocketFrame ping -> {
           handler.onPing();
           if (channel.isWritable()) {

@@ -18,7 +18,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
@@ -42,44 +41,12 @@ public final class Successions {
           .<AuthorityKeys, CompletableFuture<Void>>build()
           .asMap();
 
-  private static final AttributeKey<Connection> TO_MUTE = AttributeKey.valueOf("toMute");
-
-  /** At a server, from which a client learns the new key as soon as it dials again. */
-  private static final Duration MUTED_LIFE = Duration.ofMinutes(5);
-
   private Successions() {}
 
   public static void closeAtNext(Channel channel, AuthorityKeys keys) {
-    Runnable closing = () -> muteOrClose(channel);
+    Runnable closing = channel::close;
     keys.watch(closing);
     channel.closeFuture().addListener(_ -> keys.unwatch(closing));
-  }
-
-  /**
-   * A succession is to leave it open, but {@linkplain Connection#isMuted muted}, so that one end
-   * can still see that the other's process has run on. A client must close it itself, since its
-   * server may take up the new key any time later.
-   */
-  public static void onlyMuteAtNext(Connection connection) {
-    connection.channel().attr(TO_MUTE).set(connection);
-  }
-
-  /** For a server, on which a thief may have opened any number. */
-  static void drop(Channel channel) {
-    muteOrClose(channel);
-    if (channel.attr(TO_MUTE).get() != null) {
-      channel.eventLoop().schedule(() -> channel.close(), MUTED_LIFE.toSeconds(), TimeUnit.SECONDS);
-    }
-  }
-
-  /** Its peer may have been admitted on a thief's word. */
-  private static void muteOrClose(Channel channel) {
-    Connection spared = channel.attr(TO_MUTE).get();
-    if (spared == null) {
-      channel.close();
-    } else {
-      spared.mute();
-    }
   }
 
   /** Adopts any later succession that a server has. The result never fails. */

@@ -15,7 +15,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.ssl.SslHandler;
@@ -31,7 +30,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.channel.Disconnect.Reason;
@@ -48,8 +46,6 @@ import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class WebSocketTest {
   private final Issuer issuer = Issuer.generate();
@@ -63,12 +59,6 @@ class WebSocketTest {
   private static class Inbox implements FrameHandler {
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final CompletableFuture<Disconnect> closed = new CompletableFuture<>();
-    final Semaphore pongs = new Semaphore(0);
-
-    @Override
-    public void onPong() {
-      pongs.release();
-    }
 
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
@@ -138,28 +128,6 @@ class WebSocketTest {
 
     assertThat(inbox.closed.get(30, SECONDS).reason()).isEqualTo(Reason.REVOKED);
     assertThat(inbox.frames).isEmpty();
-  }
-
-  @ParameterizedTest(name = "at the server: {0}")
-  @ValueSource(booleans = {false, true})
-  void aConnectionThatASuccessionMutesCarriesOnlyPings(boolean atServer) throws Exception {
-    Connection client = connect(operator);
-    assertThat(inbox.frames.poll(30, SECONDS)).isNotNull();
-    Connection served = admitted.join();
-    Connection muted = atServer ? served : client;
-    Successions.onlyMuteAtNext(muted);
-
-    Successions.drop(muted.channel());
-    served.channel().eventLoop().submit(() -> serve(served, 0, 1)).get();
-    served.send(numbered(1));
-    for (int size : List.of(1, 20_000)) { // The server would close for the first.
-      client.send(new byte[size]);
-      var _ = client.channel().writeAndFlush(new PingWebSocketFrame());
-      assertThat(inbox.pongs.tryAcquire(30, SECONDS)).isTrue();
-    }
-
-    assertThat(inbox.frames).isEmpty();
-    assertThat(served.isOpen()).isTrue();
   }
 
   @Test

@@ -60,11 +60,6 @@ public interface Cluster extends AutoCloseable {
     return Set.of();
   }
 
-  /** What was sent to a node within this long may not have got through it. */
-  default long lagNanos(String node) {
-    return 0;
-  }
-
   /** Whether this node lacks a link to one that stores, and that the others hear. */
   default boolean isPartlyCutOff() {
     return false;

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -172,17 +171,6 @@ public final class RaftCluster implements Cluster {
     return Groups.nodeNames(map()).stream()
         .filter(name -> reports.isSlow(name) || reports.isSilent(name, hubs))
         .collect(Collectors.toSet());
-  }
-
-  @Override
-  public long lagNanos(String other) {
-    ClusterNode started = node;
-    if (started == null) {
-      return 0;
-    }
-    long delayMillis = started.services().reports().of(other).getDelayMillis();
-    return started.services().links().silentNanos(other)
-        + TimeUnit.MILLISECONDS.toNanos(2 * delayMillis);
   }
 
   @Override

@@ -54,24 +54,6 @@ class FailoverTest {
     }
   }
 
-  /** A killed process keeps its sockets until its memory has been freed. */
-  @Test
-  void aNodesSilenceCountsFromItsLastWordAndNotFromTheClosingOfItsSocket() throws IOException {
-    long silenceNanos = 300_000_000;
-    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
-      TestNode leader = cluster.leader(0);
-      TestNode dying = cluster.without(leader).getFirst();
-      cluster.isolate(dying);
-      cluster.commit(0, "stop dose", cluster.without(dying));
-      await().until(() -> leader.cluster.lagNanos(dying.name()) > silenceNanos);
-
-      cluster.hangUp();
-      await().until(() -> leader.cluster.holdupOf(0).cause() == Holdup.Cause.NO_MAJORITY);
-
-      assertThat(leader.cluster.lagNanos(dying.name())).isGreaterThan(silenceNanos);
-    }
-  }
-
   @Test
   void followerThatHasNotAppliedItsLogSaysSoAndStillCounts() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {

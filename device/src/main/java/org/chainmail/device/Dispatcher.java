@@ -138,6 +138,26 @@ record Dispatcher(DeviceParts parts)
   @Override
   public void onConnected() {
     parts.requests.onConnected();
+    lookUpNews();
+    parts.conversations.reviewAll();
+    repeatAndSync();
+    catchUp();
+  }
+
+  @Override
+  public void onSwitched() {
+    parts.requests.onConnected();
+    repeatAndSync();
+  }
+
+  @Override
+  public void onSettled() {
+    lookUpNews();
+    parts.conversations.reviewAll();
+    catchUp();
+  }
+
+  private void lookUpNews() {
     parts.attention.tellRelay();
     parts.directory.onConnected(
         parts.user(),
@@ -146,23 +166,18 @@ record Dispatcher(DeviceParts parts)
           parts.spareKeys.onListed(own);
         });
     parts.revocationWatch.onConnected();
-    parts.conversations.reviewAll();
+  }
+
+  private void repeatAndSync() {
     parts.conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
     parts.sync.onConnected();
+  }
+
+  private void catchUp() {
     parts.readiness.onConnected();
     parts.readiness.whenCaughtUp(parts.background::sweep);
     checkGivenFiles();
     parts.listeners.tell(listener -> listener.onConnection(true));
-  }
-
-  @Override
-  public boolean onSwitched() {
-    if (!parts.sync.isComplete()) {
-      return false;
-    }
-    parts.requests.onConnected();
-    parts.conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
-    return true;
   }
 
   @Override

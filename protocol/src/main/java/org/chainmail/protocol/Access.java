@@ -1,5 +1,6 @@
 package org.chainmail.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -243,8 +244,30 @@ public record Access(
         .u64(closings);
   }
 
+  /** The members of an access as {@link #write} left it, without the cost of decoding the rest. */
+  public static List<UserId> membersOf(ByteBuffer written) {
+    return Decoder.whole(
+        written,
+        "access",
+        in -> {
+          List<UserId> members = in.list(Access::readMemberName);
+          in.skipRest();
+          return members;
+        });
+  }
+
+  private static UserId readMemberName(Decoder in) {
+    UserId user = UserId.read(in);
+    Member _ = readMember(in);
+    return user;
+  }
+
+  private static Member readMember(Decoder in) {
+    return new Member(in.bool(), in.u64());
+  }
+
   private static TreePMap<UserId, Member> readMembers(Decoder in) {
-    return in.map(UserId::read, d -> new Member(d.bool(), d.u64()));
+    return in.map(UserId::read, Access::readMember);
   }
 
   /** The oldest layout of a state that can hold it. */

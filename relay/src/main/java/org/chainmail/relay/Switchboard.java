@@ -51,6 +51,8 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
       case SALVAGED -> shards.onSalvaged(node, shard, message.getSalvaged());
       case SALVAGE_TAKEN -> shards.onSalvageTaken(shard, message.getSalvageTaken());
       case FOLLOW -> shards.onFollow(node, shard, message.getFollow());
+      case RESUME -> shards.onResume(node, shard, message.getResume());
+      case RESUMED -> gateway.onResumed(shard, message.getResumed(), size);
       case PROBE -> shards.onProbe(node, shard, message.getProbe());
       case ECHO -> gateway.onEcho(shard, message.getEcho());
       case REPLY -> gateway.onReply(message, size);

@@ -111,6 +111,12 @@ public final class Staff {
     return control(admin, base, new Control.Members(List.of(new UserId(user)), List.of()));
   }
 
+  public Entry newEpoch(String user, ChainState base) {
+    Hash commitment = Purpose.EPOCH_KEY.hash(base.encode());
+    return control(
+        user, base, new Control.Epoch(commitment, base.access().closings(), new byte[0]));
+  }
+
   private Entry entry(String user, ChainState base, Kind kind, Hash epoch, byte[] body) {
     Certificate device = device(user).certificate();
     return Entry.unsigned(base, device, base.lastSeq(device.id()) + 1, kind, epoch, body);

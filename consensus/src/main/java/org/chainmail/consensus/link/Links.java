@@ -113,7 +113,6 @@ public final class Links implements AutoCloseable {
   private final Map<String, NodeLink> up = new ConcurrentHashMap<>();
   private final AtomicLong unsentToSelf = new AtomicLong();
   private final LongAdder forwarded = new LongAdder();
-  private final Map<String, Long> heardAtNanos = new ConcurrentHashMap<>();
   private final Map<NodeLink, Integer> silentTicks = new HashMap<>();
   private final Map<String, Integer> ticksUnlinked = new HashMap<>();
   private final SilenceLimit silenceLimit = new SilenceLimit(System.nanoTime());
@@ -165,12 +164,6 @@ public final class Links implements AutoCloseable {
   public boolean isSuspected(String node) {
     NodeLink link = up.get(node);
     return link != null && link.suspicion().isSuspected();
-  }
-
-  /** For how long the node has not been heard, or 0 if it never was. */
-  public long silentNanos(String node) {
-    Long heard = heardAtNanos.get(node);
-    return heard == null ? 0 : System.nanoTime() - heard;
   }
 
   /** The round trip to the farthest linked node, without its queues. */
@@ -462,7 +455,6 @@ public final class Links implements AutoCloseable {
     if (link.suspicion().onHeard()) {
       receiver.onHealthChange();
     }
-    heardAtNanos.put(link.node(), System.nanoTime());
   }
 
   void onEcho(NodeLink link, long probeNanos) {

@@ -17,7 +17,6 @@ import org.chainmail.protocol.Revocation;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.wire.relay.TakeOver;
 import org.chainmail.wire.relay.Welcome;
 
 /**
@@ -30,13 +29,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
   private static final long RECHECK_MILLIS = 500;
 
-  /** How long a spare that has replaced a closed connection has to say that it takes over. */
-  private static final long TAKE_OVER_MILLIS = 200;
-
-  /** A sync sooner after a takeover would only ask for what is being replayed. */
-  private static final long REPLAY_MILLIS = 150;
-
-  private static final long LATEST_SYNC_MILLIS = 10_000;
+  private static final long LATEST_SETTLING_MILLIS = 10_000;
   private static final long GIVE_UP_MILLIS = 10_000;
 
   /** A little longer than an idle connection goes without a ping. */
@@ -49,13 +42,11 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public interface Events {
     void onConnected();
 
-    /**
-     * Another connection carries on, and brings the pushes that the last one lost. Only what is
-     * unanswered need be repeated until {@link #onConnected} follows. False if that cannot wait.
-     */
-    default boolean onSwitched() {
-      return false;
-    }
+    /** Another connection carries on from one that was alive a moment before. */
+    void onSwitched();
+
+    /** Some time after that, for what can wait. */
+    void onSettled();
 
     void onDisconnected();
 
@@ -81,7 +72,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   private final SpareKeeper spares;
   private long heardAtWallMillis;
 
-  /** Ends a switch, at a random time, so that a lost node's devices do not all sync at once. */
+  /** Ends a switch, at a random time, so that a lost node's devices do not all ask at once. */
   private final Task settling;
 
   /** Only brings about a step, since every step ends with {@link #watch}. */
@@ -89,7 +80,6 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
   private Welcome welcome = Welcome.getDefaultInstance();
   private Level nodesLevel = Level.ONE;
-  private boolean awaitsTakeOver;
   private boolean suspecting;
 
   /** A node that is slow or has lied still speaks, and that must not end the search for another. */
@@ -107,7 +97,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     this.events = events;
     connector = new Connector<>(ServerRole.RELAY, host, steps, this);
     timer = steps.task(() -> {});
-    settling = steps.task(this::settle);
+    settling = steps.task(events::onSettled);
     spares = new SpareKeeper(host, steps, nodes, this);
   }
 
@@ -194,8 +184,10 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     return leaving || (suspecting && liveness.isPingUnanswered());
   }
 
-  /** Goes on over the spare, and syncs there after a delay. */
-  void switchTo(Spare spare, long syncInMillis) {
+  /**
+   * Goes on over the spare. In a crowd, only what a message may be waiting for is asked at once.
+   */
+  void switchTo(Spare spare, boolean inACrowd) {
     long now = steps.nowMillis();
     ServerLink<RelayFrame> before = connector.exchange(spare.link());
     Welcome welcomeBefore = welcome;
@@ -207,26 +199,16 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     spares.onSwitched(spare, before, welcomeBefore);
     begin(now);
     liveness.onSwitched(spare.answers() > 0 ? spare.roundTripMillis() : roundTripMillis(), now);
-    if (syncInMillis > 0 && seamless && !missedNews && events.onSwitched()) {
-      settleIn(syncInMillis);
+    if (inACrowd && seamless && !missedNews) {
+      events.onSwitched();
+      long spread = Math.clamp(welcome.getSpares().getSpreadMs(), 1, LATEST_SETTLING_MILLIS);
+      settling.in(steps.chance().nextLong(spread));
     } else {
       settle();
     }
   }
 
-  long syncDelayMillis(TakeOver order) {
-    return REPLAY_MILLIS
-        + steps.chance().nextLong(Math.clamp(order.getSyncWithinMs(), 1, LATEST_SYNC_MILLIS));
-  }
-
-  private void settleIn(long millis) {
-    awaitsTakeOver = true;
-    settling.cancel();
-    settling.in(millis);
-  }
-
   private void settle() {
-    awaitsTakeOver = false;
     settling.cancel();
     events.onConnected();
   }
@@ -391,11 +373,6 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
       liveness.onPong(now);
     } else if (frame.getRequest() == SpareKeeper.TIMED_PING) {
       spares.onServingNodeAnswered();
-    } else if (frame.hasTakeOver()) {
-      if (awaitsTakeOver) {
-        settleIn(syncDelayMillis(frame.getTakeOver()));
-        awaitsTakeOver = false; // A node must not put the sync off for ever.
-      }
     } else if (frame.hasMoveOn()) {
       spares.avoidServingNode();
       leave();
@@ -430,7 +407,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public boolean replaceLost() {
     spares.avoidServingNode();
     Optional<Spare> spare = spares.ready();
-    spare.ifPresent(it -> switchTo(it, steps.jittered(TAKE_OVER_MILLIS)));
+    spare.ifPresent(it -> switchTo(it, true));
     return spare.isPresent();
   }
 

@@ -5,7 +5,6 @@ import org.chainmail.device.link.RelayNodes.Node;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.wire.relay.TakeOver;
 import org.chainmail.wire.relay.Welcome;
 
 /** An idle connection to a relay node, which carries nothing but a rare sign of life. */
@@ -26,7 +25,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
 
     void onAnswered(Spare spare);
 
-    void onTakeOver(Spare spare, TakeOver order);
+    void onTakeOver(Spare spare);
 
     void onLost(Spare spare);
   }
@@ -128,8 +127,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
       RelayNodes.requireSound(frame.getWelcome());
       welcome = frame.getWelcome();
     } else if (frame.hasTakeOver()) {
-      // A ping that has crossed the word undoes it at the node, so then the sync cannot wait.
-      events.onTakeOver(this, pinging ? TakeOver.getDefaultInstance() : frame.getTakeOver());
+      events.onTakeOver(this);
     } else if (frame.hasMoveOn()) {
       lose();
     } else if (frame.hasBeat() && !pinging) {

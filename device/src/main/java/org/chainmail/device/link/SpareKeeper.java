@@ -12,7 +12,6 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.SpareTerms;
-import org.chainmail.wire.relay.TakeOver;
 import org.chainmail.wire.relay.Welcome;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +219,7 @@ final class SpareKeeper implements Spare.Events {
     }
     if (relay.wantsAnother()) {
       choice.avoid(current);
-      relay.switchTo(from, 0);
+      relay.switchTo(from, false);
     } else if (from.equals(trial) && needsTiming(from, current)) {
       timeBoth(from);
     } else if (from.equals(trial)) {
@@ -229,7 +228,7 @@ final class SpareKeeper implements Spare.Events {
       keep(from, current);
       improveAfter(0);
     } else if (choice.isHome(from.node()) && !relay.isWaiting()) {
-      relay.switchTo(from, 0); // Not in mid-race, or an offer would go to the old connection.
+      relay.switchTo(from, false); // Not in mid-race, or an offer would go to the old connection.
     } else {
       improveAfter(0);
     }
@@ -283,9 +282,9 @@ final class SpareKeeper implements Spare.Events {
   }
 
   @Override
-  public void onTakeOver(Spare from, TakeOver order) {
+  public void onTakeOver(Spare from) {
     avoidServingNode();
-    relay.switchTo(from, relay.syncDelayMillis(order));
+    relay.switchTo(from, true);
   }
 
   @Override

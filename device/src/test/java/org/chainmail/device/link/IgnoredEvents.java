@@ -11,6 +11,12 @@ class IgnoredEvents implements RelayConnection.Events {
   public void onConnected() {}
 
   @Override
+  public void onSwitched() {}
+
+  @Override
+  public void onSettled() {}
+
+  @Override
   public void onDisconnected() {}
 
   @Override

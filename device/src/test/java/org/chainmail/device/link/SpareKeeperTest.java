@@ -45,7 +45,7 @@ class SpareKeeperTest extends IgnoredEvents {
   private boolean hasRoom = true;
   private int greeted;
   private int syncs;
-  private int switches;
+  private int settlings;
   private int outages;
   private long now;
 
@@ -60,23 +60,23 @@ class SpareKeeperTest extends IgnoredEvents {
 
     assertThat(serving()).isSameAs(spare);
     assertThat(outages).isZero();
+    assertThat(syncs).isEqualTo(2);
     run(500);
-    assertThat(syncs).as("syncs, since no node took the device over").isEqualTo(2);
     assertThat(host.dialled).hasSize(2);
   }
 
   @Test
-  void aTakeoverIsFollowedByASyncLaterAndByAReturnWithNoDial() {
+  void aTakeoverIsFollowedByASyncAtOnceTheRestLaterAndAReturnWithNoDial() {
     run(60_000);
     Dialled home = serving();
     Dialled spare = spare();
 
-    hear(spare, RelayFrame.newBuilder().setTakeOver(TakeOver.newBuilder().setSyncWithinMs(3000)));
+    hear(spare, RelayFrame.newBuilder().setTakeOver(TakeOver.newBuilder()));
 
     assertThat(serving()).isSameAs(spare);
-    assertThat(List.of(switches, syncs)).containsExactly(1, 1);
-    run(3001);
-    assertThat(syncs).isEqualTo(2);
+    assertThat(List.of(syncs, settlings)).containsExactly(2, 0);
+    run(1001);
+    assertThat(List.of(syncs, settlings)).containsExactly(2, 1);
     assertThat(spare()).isSameAs(home);
     run(20_000);
     assertThat(serving()).isSameAs(home);
@@ -89,7 +89,7 @@ class SpareKeeperTest extends IgnoredEvents {
     Dialled spare = spare();
     step(relay::tryAnotherNode);
 
-    hear(spare, RelayFrame.newBuilder().setTakeOver(TakeOver.newBuilder().setSyncWithinMs(10_000)));
+    hear(spare, RelayFrame.newBuilder().setTakeOver(TakeOver.newBuilder()));
     run(200);
 
     assertThat(syncs).isEqualTo(2);
@@ -368,9 +368,13 @@ class SpareKeeperTest extends IgnoredEvents {
   }
 
   @Override
-  public boolean onSwitched() {
-    switches++;
-    return true;
+  public void onSwitched() {
+    syncs++;
+  }
+
+  @Override
+  public void onSettled() {
+    settlings++;
   }
 
   @Override

@@ -49,12 +49,13 @@ class LostNodeTest {
   }
 
   @Test
-  void pushesThatDiedWithAGatewayReachItsDevicesUnasked() {
+  void pushesThatDiedWithAGatewayReachItsDevicesWithNoReadAndNoListing() {
     SimulatedWard it = wardWhere(_ -> true);
     it.beginSending(it.doctor, "give dose");
     it.world.runFor(Duration.ofMillis(100)); // So the nurse has no ping due.
     long held = headOn(it.nurse, it);
     int asked = it.nurse.requests();
+    it.nurse.setLie(ServerRole.RELAY, LostNodeTest::withoutListings);
 
     var _ = homeOf(it.nurse, it).machine().cutWayTo(it.nurse.machine());
     it.beginSending(it.doctor, "stop dose");
@@ -62,7 +63,8 @@ class LostNodeTest {
     homeOf(it.nurse, it).machine().cutPower();
 
     assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, SOON)).isTrue();
-    assertThat(it.nurse.questionsSince(asked)).isEmpty();
+    assertThat(it.nurse.questionsSince(asked))
+        .noneMatch(question -> question.kind() == DeviceFrame.KindCase.READ);
   }
 
   @Test
@@ -76,10 +78,12 @@ class LostNodeTest {
     var _ = homeOf(it.nurse, it).machine().cutWayTo(it.nurse.machine());
     it.beginSending(it.doctor, "stop dose");
     assertThat(it.world.runUntil(() -> headOn(it.doctor, it) > held, SOON)).isTrue();
+    long marks = it.site.relay().marksAccepted();
     leaders(it).getFirst().machine().cutPower();
     homeOf(it.nurse, it).machine().cutPower();
 
     assertThat(it.world.runUntil(() -> headOn(it.nurse, it) > held, SOON)).isTrue();
+    assertThat(it.site.relay().marksAccepted()).isGreaterThan(marks);
   }
 
   @Test

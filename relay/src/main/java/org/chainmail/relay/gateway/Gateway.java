@@ -33,6 +33,7 @@ import org.chainmail.relay.peer.FileAnswer;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.Resumed;
 import org.chainmail.relay.peer.RevocationsWanted;
 import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.relay.trace.Trace;
@@ -61,6 +62,7 @@ public final class Gateway implements Gate {
   private final MeterRegistry meters;
   private final Trust trust;
   private final Ticker clock;
+  private final Scheduler scheduler;
   private final DirectoryCopy mirror;
   private final int maxConnections;
   private final EventLoopGroup threads;
@@ -100,6 +102,7 @@ public final class Gateway implements Gate {
     this.cluster = cluster;
     this.meters = meters;
     this.trust = trust;
+    this.scheduler = scheduler;
     this.mirror = mirror;
     this.maxConnections = maxConnections;
     clock = threads.next().ticker();
@@ -203,6 +206,7 @@ public final class Gateway implements Gate {
     @Override
     public void onClose(Session session) {
       sessions.remove(session);
+      routes.values().forEach(route -> route.onClosed(session));
     }
   }
 
@@ -444,8 +448,13 @@ public final class Gateway implements Gate {
   }
 
   public void onPushes(String node, PeerMessage pushes, int bytes) {
-    loops.push(pushes, bytes);
+    loops.push(pushes.getPushes(), bytes);
     route(pushes.getShard()).onPushes(node, pushes.getPushes().getPosition());
+  }
+
+  public void onResumed(int shard, Resumed answer, int bytes) {
+    loops.push(answer.getMissed(), bytes);
+    route(shard).onResumed(answer);
   }
 
   public void onReply(PeerMessage reply, int bytes) {
@@ -504,7 +513,8 @@ public final class Gateway implements Gate {
 
   private ShardRoute route(int shard) {
     return routes.computeIfAbsent(
-        shard, _ -> new ShardRoute(shard, cluster, sessions, spares, loops, clock, meters));
+        shard,
+        _ -> new ShardRoute(shard, cluster, sessions, loops, clock, scheduler.random(), meters));
   }
 
   public Optional<String> filesProblem() {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class GatewayLoop {
   private static final long RELEASE_NANOS = 10_000_000;
 
+  /** How long one shard's answer to a sync waits for the others'. */
+  private static final long OTHER_SHARDS_NANOS = 30_000_000;
+
   private final EventLoop loop;
   private final SessionTable<Session> sessions;
   private final Turnstiles turnstiles;
@@ -93,6 +96,7 @@ final class GatewayLoop {
     for (Mail mail : taken.messages()) {
       switch (mail) {
         case Mail.Answer(Reply reply) -> gather(reply, nowNanos);
+        case Mail.Synced synced -> gather(synced, nowNanos);
         case Mail.Deliveries deliveries -> gather(deliveries, nowNanos);
       }
     }
@@ -116,6 +120,23 @@ final class GatewayLoop {
       session.write(frame);
     }
     flushLater(session, nowNanos);
+  }
+
+  private void gather(Mail.Synced synced, long nowNanos) {
+    List<Session> waiting = new ArrayList<>();
+    for (OpenSync sync : synced.resumed()) {
+      boolean first = sync.onResumed(synced.shard());
+      if (sync.isAnswered()) {
+        flushLater(sync.session(), nowNanos);
+      } else if (first) {
+        sync.session().noteHeld(nowNanos);
+        waiting.add(sync.session());
+      }
+    }
+    if (!waiting.isEmpty()) {
+      after(OTHER_SHARDS_NANOS, () -> waiting.forEach(it -> it.flushIfHeldSince(nowNanos)));
+    }
+    synced.unknown().forEach(sync -> sync.onUnknown(synced.shard()));
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.chainmail.relay.gateway;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -13,6 +15,7 @@ import java.util.random.RandomGenerator;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Push;
+import org.chainmail.relay.peer.Pushes;
 import org.chainmail.relay.trace.Step;
 import org.chainmail.relay.trace.Trace;
 
@@ -52,10 +55,10 @@ final class GatewayLoops {
     return loops.get(threads.indexOf(thread));
   }
 
-  void push(PeerMessage pushes, int bytes) {
+  void push(Pushes pushes, int bytes) {
     Mail.Deliveries[] byLoop = new Mail.Deliveries[loops.size()];
     Arrays.setAll(byLoop, _ -> new Mail.Deliveries());
-    for (Push push : pushes.getPushes().getPushesList()) {
+    for (Push push : pushes.getPushesList()) {
       Mail.Pushed pushed = Mail.Pushed.of(push);
       trace.stamp(Step.REACHED_GATEWAY, pushed.traceKeys());
       for (int i = 0; i < push.getSessionsCount(); i++) {
@@ -75,6 +78,19 @@ final class GatewayLoops {
   void reply(PeerMessage reply, int bytes) {
     Mail answer = new Mail.Answer(reply.getReply());
     ifExists(SessionTable.loopOf(reply.getReply().getSession()), loop -> loop.post(answer, bytes));
+  }
+
+  void onSynced(int shard, Resumptions.Answered<OpenSync> answered) {
+    var resumed = Multimaps.index(answered.resumed(), sync -> sync.session().loop());
+    var unknown = Multimaps.index(answered.unknown(), sync -> sync.session().loop());
+    for (GatewayLoop loop : Sets.union(resumed.keySet(), unknown.keySet())) {
+      loop.post(new Mail.Synced(shard, resumed.get(loop), unknown.get(loop)), 0);
+    }
+  }
+
+  /** On some loop. */
+  void after(long delayNanos, Runnable task) {
+    loops.getFirst().after(delayNanos, task);
   }
 
   /** It waits behind the loop's deliveries, so a loop that falls behind takes on less. */

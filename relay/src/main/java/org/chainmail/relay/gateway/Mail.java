@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface Mail {
   record Answer(Reply reply) implements Mail {}
 
+  /** Comes behind the pushes that the resumed had missed. */
+  record Synced(int shard, List<OpenSync> resumed, List<OpenSync> unknown) implements Mail {}
+
   /** One push, in the forms that its recipients on all loops share. */
   record Pushed(ByteString frame, @Nullable ShortForms shortForms, long[] traceKeys) {
     static Pushed of(Push push) {

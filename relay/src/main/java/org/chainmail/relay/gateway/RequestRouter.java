@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.Cluster;
@@ -19,6 +20,7 @@ import org.chainmail.frames.HeadDigests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.OpenOffers.Outlook;
@@ -39,6 +41,9 @@ final class RequestRouter {
   /** The true answer follows unasked, so the time is only for one that is lost. */
   private static final Failure STILL_WAITING =
       Failure.newBuilder().setReason(Failure.Reason.BUSY).setRetryAfterMs(15_000).build();
+
+  /** Such a sync waits outside the turnstiles' budget. This describes 4,000 conversations. */
+  private static final int MOST_RESUMED_BYTES = 4096;
 
   private final Cluster cluster;
   private final Screening screening;
@@ -211,11 +216,32 @@ final class RequestRouter {
       held.put(heads.getShard(), heads);
     }
     session.charge(shards.length, 0);
+    IntConsumer askInFull =
+        shard -> {
+          Sync.Builder part = sync.toBuilder().clearShards().clearHeld();
+          Optional.ofNullable(held.get(shard)).ifPresent(part::addHeld);
+          forward(session, frame.toBuilder().setSync(part).build(), shard);
+        };
+    boolean mayResume = mayResume(frame);
+    OpenSync open = new OpenSync(session, frame.getRequest(), shards.length, askInFull);
     for (int shard : shards) {
-      Sync.Builder part = sync.toBuilder().clearShards().clearHeld();
-      Optional.ofNullable(held.get(shard)).ifPresent(part::addHeld);
-      forward(session, frame.toBuilder().setSync(part).build(), shard);
+      if (mayResume && shard >= 0 && shard < cluster.shardCount()) {
+        HeldHeads heads = held.getOrDefault(shard, HeldHeads.getDefaultInstance());
+        routes.apply(shard).resume(open, HeadDigests.whole(heads.getDigestsList()));
+      } else {
+        open.onUnknown(shard);
+      }
     }
+  }
+
+  /** A device asks for an awaited sync only once its first has been slow. */
+  private boolean mayResume(DeviceFrame frame) {
+    Sync sync = frame.getSync();
+    return sync.getHeldCount() > 0
+        && sync.getFrom().isEmpty()
+        && !sync.getAwaited()
+        && frame.getSerializedSize() <= MOST_RESUMED_BYTES
+        && roster.level().isAtLeast(Level.FOUR);
   }
 
   private IntStream shardsOf(Sync sync) {

@@ -92,9 +92,9 @@ final class Sessions {
   }
 
   /** Serves those that are still spares, and gives them. */
-  synchronized List<Session> takeOver(List<Session> candidates, String from) {
+  synchronized List<Session> takeOver(List<Session> candidates) {
     List<Session> taken = new ArrayList<>();
-    Presence.Builder presence = Presence.newBuilder().setTakenFrom(from);
+    Presence.Builder presence = Presence.newBuilder();
     for (Session session : candidates) {
       if (endSpare(session)) {
         taken.add(session);

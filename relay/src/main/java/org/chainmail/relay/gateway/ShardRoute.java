@@ -3,13 +3,18 @@ package org.chainmail.relay.gateway;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.Ticker;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.Holdup;
+import org.chainmail.frames.Protos;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.Resume;
+import org.chainmail.relay.peer.Resumed;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.timing.Haste;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +30,8 @@ final class ShardRoute {
   /** Or a handover by a leader that has lost its link to this node. */
   private static final long ELECTION_NANOS = 2_000_000_000;
 
-  /** A leader that has not said no is replaying, and is left to finish. */
-  private static final long REPLAY_NANOS = 2_000_000_000;
+  /** A leader that has not said no may be waiting for its witnesses. */
+  private static final long ANSWER_NANOS = 2_000_000_000;
 
   /** A request this old when the leader was lost has been repeated by its device's own timer. */
   private static final long UNANSWERED_NANOS = 3_000_000_000L;
@@ -36,8 +41,6 @@ final class ShardRoute {
   /** Up to this rate, writing each request by itself costs no more than the timer that gathers. */
   private static final long AT_EASE_EVERY_NANOS = 400_000;
 
-  private record AskedReplay(Follow request, long atNanos) {}
-
   private final int shard;
   private final Cluster cluster;
   private final Sessions sessions;
@@ -46,15 +49,15 @@ final class ShardRoute {
   private final Haste haste;
   private final Haste ease;
   private final SendWatch watch;
-  private final PushCursor cursor;
-  private final Spares spares;
-  private @Nullable AskedReplay lastReplay;
+  private final Resumptions<OpenSync> resumptions;
+  private boolean resumptionPlanned;
+
+  /** The position in the shard's log through which its pushes have come. */
+  private OptionalLong position = OptionalLong.empty();
+
   private @Nullable String asked;
   private long askAgainNanos;
   private long lostAtNanos;
-
-  /** Whether the leader has sent all the pushes that were missed. */
-  private boolean replayed;
 
   /** Set only while its pushes flow. */
   private volatile @Nullable String leader;
@@ -63,19 +66,18 @@ final class ShardRoute {
       int shard,
       Cluster cluster,
       Sessions sessions,
-      Spares spares,
       GatewayLoops loops,
       Ticker clock,
+      RandomGenerator random,
       MeterRegistry meters) {
     this.loops = loops;
     this.shard = shard;
     this.cluster = cluster;
     this.sessions = sessions;
-    this.spares = spares;
     this.clock = clock;
     askAgainNanos = clock.nanoTime();
     lostAtNanos = askAgainNanos;
-    cursor = new PushCursor(spares::hasTakenOverSince);
+    resumptions = new Resumptions<>(random.nextLong(), askAgainNanos);
     haste = new Haste(askAgainNanos);
     ease = new Haste(askAgainNanos);
     watch = new SendWatch(shard, this::holdup, meters, askAgainNanos);
@@ -152,7 +154,6 @@ final class ShardRoute {
               .build(),
           false);
     }
-    replayAgainForLatecomers(nowNanos);
     String hint = cluster.leaderOf(shard);
     boolean stale = !Objects.equals(hint, asked) && asked != null;
     if (hint != null && (stale || (leader == null && nowNanos - askAgainNanos >= 0))) {
@@ -160,26 +161,13 @@ final class ShardRoute {
     }
   }
 
-  /** A gateway that died with the leader may be missed only after the replay was asked for. */
-  private void replayAgainForLatecomers(long nowNanos) {
-    AskedReplay replay = lastReplay;
-    String node = leader;
-    if (replay == null || nowNanos - replay.atNanos > ELECTION_NANOS) {
-      lastReplay = null;
-    } else if (node != null && replayed && spares.hasTakenOverSince(replay.atNanos)) {
-      lastReplay = null;
-      send(node, PeerMessage.newBuilder().setFollow(replay.request));
-    }
-  }
-
   synchronized void follow(String node) {
     lose();
     if (sessions.isLinkedTo(node)) {
       asked = node;
-      askAgainNanos = clock.nanoTime() + REPLAY_NANOS;
+      askAgainNanos = clock.nanoTime() + ANSWER_NANOS;
       Follow.Builder follow = Follow.newBuilder();
-      cursor.replayAfter().ifPresent(follow::setAfter);
-      lastReplay = follow.hasAfter() ? new AskedReplay(follow.build(), clock.nanoTime()) : null;
+      position.ifPresent(follow::setAfter);
       send(node, PeerMessage.newBuilder().setFollow(follow));
     }
   }
@@ -188,7 +176,6 @@ final class ShardRoute {
     if (!node.equals(asked)) {
       return;
     }
-    replayed = true;
     advance(following.getPosition());
     forwardTo(node);
     if (!following.getComplete()) {
@@ -196,18 +183,56 @@ final class ShardRoute {
     }
   }
 
-  /** Once new pushes overtake a replay, sends wait for it no longer. Only the cursor does. */
-  synchronized void onPushes(String node, long position) {
-    if (node.equals(asked) && position > 0) {
-      advance(position);
-      forwardTo(node);
+  synchronized void onPushes(String node, long through) {
+    if (node.equals(leader) && through > 0) {
+      advance(through);
     }
+  }
+
+  /** The mark is the digest of the device's heads in this shard. */
+  synchronized void resume(OpenSync sync, long mark) {
+    Session session = sync.session();
+    Resume.Device.Builder device =
+        Resume.Device.newBuilder().setSession(session.id()).setMark(mark);
+    device.setUser(session.peer().subject().name()).setId(Protos.bytes(session.peer().id()));
+    resumptions.add(device.build(), sync);
+    resumeIfDue();
+  }
+
+  synchronized void onClosed(Session session) {
+    resumptions.remove(session.id());
+  }
+
+  /** After its pushes have been handed to the loops. */
+  synchronized void onResumed(Resumed answer) {
+    resumptions.onAnswer(answer, clock.nanoTime()).ifPresent(it -> loops.onSynced(shard, it));
+    resumeIfDue();
+  }
+
+  private void resumeIfDue() {
+    String node = leader;
+    OptionalLong waitNanos = resumptions.waitNanos(clock.nanoTime());
+    if (node == null || resumptionPlanned || waitNanos.isEmpty()) {
+      return;
+    }
+    if (waitNanos.getAsLong() == 0) {
+      send(node, PeerMessage.newBuilder().setResume(resumptions.next(clock.nanoTime())));
+    } else {
+      resumptionPlanned = true;
+      loops.after(waitNanos.getAsLong(), this::onResumptionDue);
+    }
+  }
+
+  private synchronized void onResumptionDue() {
+    resumptionPlanned = false;
+    resumeIfDue();
   }
 
   private void forwardTo(String node) {
     if (leader == null) {
       leader = node;
       loops.onNewLeader(shard);
+      resumeIfDue();
       long askedSince = lostAtNanos - UNANSWERED_NANOS;
       loops.forEachSession(session -> session.onLeaderBack(shard, askedSince));
     }
@@ -226,14 +251,12 @@ final class ShardRoute {
     }
     leader = null;
     asked = null;
-    replayed = false;
+    resumptions.askAgain();
   }
 
-  private void advance(long position) {
+  private void advance(long through) {
     watch.onAnswered();
-    if (replayed) {
-      cursor.advance(position, clock.nanoTime());
-    }
+    position = OptionalLong.of(through);
   }
 
   private void send(String node, PeerMessage.Builder message) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Multimaps;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.consensus.Cluster;
@@ -37,6 +36,9 @@ final class Spares {
   /** Most trouble passes sooner, and each spare that is given up costs two or three handshakes. */
   private static final long PASSING_TROUBLE_NANOS = 7_000_000_000L;
 
+  private static final RelayFrame TAKE_OVER =
+      RelayFrame.newBuilder().setTakeOver(TakeOver.getDefaultInstance()).build();
+
   private final Cluster cluster;
   private final Sessions sessions;
   private final Shedding shedding;
@@ -54,7 +56,6 @@ final class Spares {
   private volatile boolean well;
 
   private long changedAtNanos;
-  private volatile OptionalLong tookOverAtNanos = OptionalLong.empty();
 
   /** For how long it has been well, or unwell. */
   private volatile long steadyNanos;
@@ -133,7 +134,7 @@ final class Spares {
     noteHealth(servesWell, nowNanos);
     fit = servesWell && !ailing.contains(cluster.self());
     if (fit) {
-      ailing.stream().sorted().forEach(node -> relieve(node, ailing, nowNanos));
+      ailing.stream().sorted().forEach(this::relieve);
     }
   }
 
@@ -149,29 +150,20 @@ final class Spares {
     }
   }
 
-  boolean hasTakenOverSince(long nanos) {
-    return tookOverAtNanos.stream().anyMatch(at -> at - nanos >= 0);
-  }
-
-  private void relieve(String node, Set<String> ailing, long nowNanos) {
+  private void relieve(String node) {
     List<Session> spares = sessions.sparesFor(node);
     if (spares.isEmpty()) {
       return;
     }
-    tookOverAtNanos = OptionalLong.of(nowNanos);
-    TakeOver.Builder order =
-        TakeOver.newBuilder()
-            .setSyncWithinMs(SyncSpread.millis(spares.size(), node, ailing, cluster.members()));
-    RelayFrame frame = RelayFrame.newBuilder().setTakeOver(order).build();
     double growth = Math.min(MOST_GROWTH, 1 + (double) spares.size() / sessions.count());
     // In one task of their loop, so that no push reaches a device ahead of the word.
     Multimaps.asMap(Multimaps.index(spares, Session::loop))
-        .forEach((loop, its) -> loop.execute(() -> takeOver(its, node, frame, growth)));
+        .forEach((loop, its) -> loop.execute(() -> takeOver(its, growth)));
   }
 
-  private void takeOver(List<Session> spares, String from, RelayFrame order, double growth) {
-    List<Session> taken = sessions.takeOver(spares, from);
-    taken.forEach(session -> session.send(order));
+  private void takeOver(List<Session> spares, double growth) {
+    List<Session> taken = sessions.takeOver(spares);
+    taken.forEach(session -> session.send(TAKE_OVER));
     takenOver.increment(taken.size());
     if (!taken.isEmpty()) {
       taken.getFirst().loop().turnstiles().onTakeOver(growth);

@@ -27,13 +27,10 @@ record Caller(
     int request,
     boolean unchecked,
     @Nullable FileRequest file) {
-  /** Raft shares the link, so this is also how long a heartbeat may wait: 70 ms at 1 Gbit/s. */
-  private static final long MOST_UNSENT_BYTES = 8 << 20;
-
   /** A disk can outrun a link, so an answer that may be large is made only if it can leave. */
   Supplier<RelayFrame> ifRoom(Supplier<RelayFrame> answer) {
     return () -> {
-      if (outlet.unsentBytes(gateway) > MOST_UNSENT_BYTES) {
+      if (outlet.isFull(gateway)) {
         throw RequestRefused.busy("the link to this node is full");
       }
       return answer.get();

@@ -31,15 +31,17 @@ final class HeadList {
 
   private final int shard;
   private final ChainStore store;
-  private final RecentPushes trails;
+  private final Recent recent;
+  private final Trails trails;
   private final Counter fromMemory;
   private final Counter afterScan;
   private final Counter listed;
 
-  HeadList(int shard, ChainStore store, RecentPushes trails, MeterRegistry meters) {
+  HeadList(int shard, ChainStore store, Recent recent, MeterRegistry meters) {
     this.shard = shard;
     this.store = store;
-    this.trails = trails;
+    this.recent = recent;
+    trails = recent.trails();
     fromMemory = meters.counter("chainmail.syncs", "answer", "replayed");
     afterScan = meters.counter("chainmail.syncs", "answer", "scanned");
     listed = meters.counter("chainmail.syncs", "answer", "listed");
@@ -50,36 +52,33 @@ final class HeadList {
     List<Long> held = request.getHeldCount() == 0 ? List.of() : request.getHeld(0).getDigestsList();
     boolean resumes = !held.isEmpty() && request.getFrom().isEmpty();
     Heads.Builder page = Heads.newBuilder().setShard(shard);
-    Optional<List<ByteString>> missed =
+    Optional<List<Change>> missed =
         resumes ? trails.missed(user, HeadDigests.whole(held)) : Optional.empty();
     if (missed.isPresent()) {
       fromMemory.increment();
-      return new Answer(missed.get(), page.build());
+      return new Answer(recent.frames().of(missed.get(), store), page.build());
     }
 
     int mostListed =
         request.getLimit() == 0
             ? Integer.MAX_VALUE - 1
             : Math.clamp(request.getLimit(), 1, PAGE_HEADS);
-    RecentPushes.Scan scan = trails.beginScan(user);
+    Trails.Scan scan = trails.beginScan(user);
     List<Row> rows =
         rows(
             user,
             request.getFrom(),
             held.isEmpty() ? mostListed : Math.max(mostListed, PAGE_HEADS),
             page);
-    HeadDigests own = new HeadDigests(Math.max(1, held.size()));
-    rows.forEach(row -> own.add(row.conversation, row.index));
-    if (request.getFrom().isEmpty()
-        && page.getNext().isEmpty()
-        && rows.stream().noneMatch(Row::keysWanted)) {
+    HeadDigests own = digestsOf(rows, Math.max(1, held.size()));
+    if (request.getFrom().isEmpty() && saysAll(rows, page)) {
       long present = HeadDigests.whole(own.digests());
-      scan.found(present, store.appliedPosition());
+      scan.found(present);
       missed = resumes ? trails.between(user, HeadDigests.whole(held), present) : missed;
     }
     if (missed.isPresent()) {
       afterScan.increment();
-      return new Answer(missed.get(), page.build());
+      return new Answer(recent.frames().of(missed.get(), store), page.build());
     }
 
     listed.increment();
@@ -87,6 +86,35 @@ final class HeadList {
     rows.removeIf(
         row -> !held.isEmpty() && !row.keysWanted && own.agreesOn(row.conversation, held));
     return new Answer(List.of(), list(rows, mostListed, held.isEmpty(), page));
+  }
+
+  /** All of them, from the store alone. */
+  List<ConversationHead> stored(UserId user) {
+    Heads.Builder page = Heads.newBuilder();
+    List<Row> rows = rows(user, ByteString.EMPTY, Integer.MAX_VALUE - 1, page);
+    return list(rows, rows.size(), false, page).getHeadsList();
+  }
+
+  /** Finds a user's digest ahead of need. Gives how many heads that took. */
+  int learn(UserId user) {
+    Trails.Scan scan = trails.beginScan(user);
+    Heads.Builder page = Heads.newBuilder();
+    List<Row> rows = rows(user, ByteString.EMPTY, PAGE_HEADS, page);
+    if (saysAll(rows, page)) {
+      scan.found(HeadDigests.whole(digestsOf(rows, 1).digests()));
+    }
+    return rows.size();
+  }
+
+  private static HeadDigests digestsOf(List<Row> rows, int ranges) {
+    HeadDigests digests = new HeadDigests(ranges);
+    rows.forEach(row -> digests.add(row.conversation, row.index));
+    return digests;
+  }
+
+  /** Whether a device whose digest is that of these rows needs to be told nothing. */
+  private static boolean saysAll(List<Row> rows, Heads.Builder page) {
+    return page.getNext().isEmpty() && rows.stream().noneMatch(Row::keysWanted);
   }
 
   /** If there are more, the page is told where they begin. */

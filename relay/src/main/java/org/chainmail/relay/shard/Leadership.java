@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.chainmail.frames.Failures;
 import org.chainmail.frames.Protos;
@@ -79,6 +80,7 @@ final class Leadership {
   private final ChainStore store;
   private final Sequencer sequencer;
   private final Publisher feed;
+  private final Recent recent;
   private final ShardServices services;
   private final Whereabouts whereabouts;
   private final SpaceCheck space;
@@ -96,6 +98,7 @@ final class Leadership {
       ChainStore store,
       Sequencer sequencer,
       Publisher feed,
+      Recent recent,
       ShardServices services,
       Whereabouts whereabouts,
       SpaceCheck space,
@@ -104,12 +107,13 @@ final class Leadership {
     this.store = store;
     this.sequencer = sequencer;
     this.feed = feed;
+    this.recent = recent;
     this.services = services;
     this.whereabouts = whereabouts;
     this.space = space;
     this.onFailure = onFailure;
     reads = new Reads(store, services.signer());
-    heads = new HeadList(shard, store, feed.trails(), services.meters());
+    heads = new HeadList(shard, store, recent, services.meters());
     repeats = services.meters().counter("chainmail.repeats");
     entryReads = services.meters().counter("chainmail.reads");
     readers = timed("readers", services.scheduler()::read, services);
@@ -167,6 +171,15 @@ final class Leadership {
       }
     } catch (RequestRefused | RejectedExecutionException e) {
       fail(caller, frame, e);
+    }
+  }
+
+  /** Runs on a reader, once the store holds all that was saved before the call. */
+  <T> CompletableFuture<T> readFresh(Function<ChainStore, T> read) {
+    try {
+      return fresh(() -> read.apply(store), Traffic.OTHER_REQUESTS);
+    } catch (RequestRefused e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 
@@ -238,7 +251,11 @@ final class Leadership {
   private void repeat(Caller caller, Header first) {
     repeats.increment();
     long base = first.kind() == Kind.FOUND ? -1 : first.base().index();
-    Optional<ByteString> pushed = feed.trails().allAfter(caller.user(), first.conversation(), base);
+    Optional<ByteString> pushed =
+        recent
+            .trails()
+            .allAfter(caller.user(), first.conversation(), base)
+            .map(change -> change.frame);
     if (pushed.isPresent()) {
       caller.replay(List.of(pushed.get()));
       return;

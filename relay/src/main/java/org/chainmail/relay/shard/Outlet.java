@@ -6,6 +6,9 @@ import org.chainmail.relay.peer.PeerMessage;
 
 /** How a shard's leader sends to other nodes. See {@link Replica#show}. */
 record Outlet(Cluster cluster, Replica replica) {
+  /** Raft shares the link, so this is also how long a heartbeat may wait: 70 ms at 1 Gbit/s. */
+  private static final long MOST_UNSENT_BYTES = 8 << 20;
+
   /** Leaves once the witnesses have all that the shard has applied, or never if the lead ends. */
   void send(String node, PeerMessage message) {
     send(node, message, () -> {});
@@ -23,6 +26,10 @@ record Outlet(Cluster cluster, Replica replica) {
   /** Only for what tells of nothing that is saved. It may overtake the rest. */
   void sendAtOnce(String node, PeerMessage message) {
     cluster.send(node, message);
+  }
+
+  boolean isFull(String node) {
+    return unsentBytes(node) > MOST_UNSENT_BYTES;
   }
 
   /** Counts all that is held, since any of it may be for that node. */

@@ -1,176 +1,245 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
-import org.chainmail.protocol.ChainState;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Follow;
+import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
-import org.chainmail.relay.peer.Presence;
-import org.chainmail.relay.peer.Reply;
-import org.chainmail.relay.shard.Replays.Change;
+import org.chainmail.relay.shard.Followers.Follower;
+import org.chainmail.relay.shard.Followers.Stretch;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
-import org.chainmail.relay.store.StoredEntries;
 import org.chainmail.relay.store.Transaction;
+import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Wrap;
 
 /**
- * Pushes a shard's committed entries to the gateways that follow it. Every replica remembers what
- * it applied lately, so that as a new leader it can replay what died with the old one. Thread-safe.
+ * Sends each gateway a shard's stream, in order and from its own position. One that has had all the
+ * rest is sent each command as it is applied. One that is behind, after a change of leader or on a
+ * full link, is served by another thread until it has caught up. Thread-safe.
  */
 final class Publisher {
-  /** Five seconds of a shard in a surge. A gateway that is further behind has its devices sync. */
-  private static final int REMEMBERED_CHANGES = 65_536;
+  /** How stale the position of a gateway may get when nothing is meant for it. */
+  private static final long POSITION_NANOS = 200_000_000;
 
-  /** How stale the cursor of a gateway may get when nothing is meant for it. */
-  private static final long CURSOR_NANOS = 200_000_000;
+  /** Half of what makes a link refuse reads. */
+  private static final long MOST_UNSENT_BYTES = 4 << 20;
 
-  /** How long a push may be on its way to a sound gateway, and through it. */
-  private static final long PASSAGE_NANOS = 50_000_000;
-
-  /** Longer than it takes to replace a leader that has failed. */
-  private static final long LEGACY_NANOS = 20_000_000_000L;
+  private static final long STRETCH_BYTES = 512 << 10;
+  private static final long FULL_LINK_NANOS = 10_000_000;
 
   private final int shard;
   private final ShardServices services;
   private final Outlet outlet;
   private final Whereabouts whereabouts;
-  private final Audiences audiences;
+  private final Recent recent;
+  private final Scheduler.Worker catcher;
+  private final Consumer<Consumer<ChainStore>> withStore;
   private final WrapPushes wrapPushes;
-  private final RecentPushes trails;
-  private final Replays replays;
-  private final Set<String> followers = new HashSet<>();
-  private final Deque<Change> recent = new ArrayDeque<>();
-  private long forgottenThrough;
-  private long changesForgotten;
+  private final Followers followers = new Followers();
+  private final Timer waits;
   private long position;
-  private long cursorsSentNanos;
+  private long positionsSentNanos;
+  private boolean catchingUp;
 
   Publisher(
       int shard,
       ShardServices services,
       Outlet outlet,
       Whereabouts whereabouts,
-      PushMemory memory) {
-    this.outlet = outlet;
-    trails = new RecentPushes(memory, whereabouts, services.scheduler()::nanoTime);
-    replays = new Replays(shard, services, outlet, whereabouts);
-    this.whereabouts = whereabouts;
-    audiences = new Audiences(whereabouts);
-    wrapPushes = new WrapPushes(whereabouts, services.directory());
-    cursorsSentNanos = services.scheduler().nanoTime();
+      Recent recent,
+      Scheduler.Worker catcher,
+      Consumer<Consumer<ChainStore>> withStore) {
     this.shard = shard;
     this.services = services;
+    this.outlet = outlet;
+    this.whereabouts = whereabouts;
+    this.recent = recent;
+    this.catcher = catcher;
+    this.withStore = withStore;
+    wrapPushes = new WrapPushes(whereabouts, services.directory());
+    waits = Timings.queueWait(services.meters(), "replays");
+    positionsSentNanos = services.scheduler().nanoTime();
   }
 
-  /** The replica's state is now that of a position, and it knows nothing of how it got there. */
   synchronized void restartAt(long position) {
-    changesForgotten += recent.size();
-    recent.clear();
-    trails.forgetAll();
-    forgottenThrough = position;
+    recent.restartAt(position);
     this.position = position;
   }
 
-  RecentPushes trails() {
-    return trails;
-  }
-
-  synchronized void publish(long position, Transaction.Outcome outcome) {
+  synchronized void publish(long position, Transaction.Outcome outcome, ChainStore store) {
+    this.position = position;
     List<Landed> landed = outcome.landed();
-    long before = this.position;
-    long now = services.scheduler().nanoTime();
-    this.position = position;
-    for (Transaction.Copied each : outcome.copied()) {
-      recent.add(new Change(position, each.conversation(), each.index(), List.of(), now));
-    }
-    if (!outcome.copied().isEmpty()) {
-      dismissFollowers(); // A leader forgets its verdicts as it is deposed. Its successor replays.
-    }
-    for (Landed each : landed) {
-      ChainState state = each.state();
-      recent.add(
-          new Change(position, state.conversation(), state.head().index(), each.removed(), now));
-    }
-    while (recent.size() > REMEMBERED_CHANGES) {
-      forgottenThrough = recent.remove().position();
-      changesForgotten++;
-    }
-    if (followers.isEmpty()) {
-      trails.forgetAll();
-      return;
-    }
-    if (!landed.isEmpty()) {
-      push(landed, before);
+    List<List<Whereabouts.User>> recipients = recent.recipientsOf(landed);
+    boolean leads = !followers.all().isEmpty();
+    // A leader forgets its verdicts as it is deposed, and then has only the store to push from.
+    List<ByteString> frames =
+        leads && !landed.isEmpty() && outcome.copied().isEmpty()
+            ? push(landed, recipients)
+            : List.of();
+    recent.add(position, outcome, recipients, frames, store);
+    if (leads) {
       whereabouts.waking.onLanded(landed);
-    }
-    trails.forget(outcome.unsettled());
-  }
-
-  /** The last entry of each run that was applied from shortly before a time. Reads the disk. */
-  void readLegacy(ChainStore store, long tookOverNanos, ObjLongConsumer<Landed> taker) {
-    for (Change each : changesBetween(tookOverNanos - LEGACY_NANOS, tookOverNanos)) {
-      ChainState state = store.chain(each.conversation()).state();
-      StoredEntries entries = store.entries(each.conversation());
-      Head previous = new Head(each.index() - 1, entries.hashBefore(each.index()));
-      List<ByteString> last = List.of(entries.served(state, each.index()));
-      taker.accept(new Landed(previous, last, state, List.of(), List.of()), each.atNanos());
+      catchUpSoon();
     }
   }
 
-  private synchronized List<Change> changesBetween(long fromNanos, long toNanos) {
-    return recent.reversed().stream()
-        .dropWhile(it -> it.atNanos() - toNanos > 0)
-        .takeWhile(it -> it.atNanos() - fromNanos > 0)
-        .toList();
-  }
-
-  private void push(List<Landed> landed, long afterPosition) {
+  /** Gives the frames. */
+  private List<ByteString> push(List<Landed> landed, List<List<Whereabouts.User>> recipients) {
     List<Receipt> receipts =
         Receipts.sign(Lists.transform(landed, Landed::state), services.signer());
     Dispatch dispatch = new Dispatch(whereabouts);
-    List<Runnable> notes = new ArrayList<>(landed.size());
+    List<ByteString> frames = new ArrayList<>(landed.size());
     for (int i = 0; i < landed.size(); i++) {
       Landed each = landed.get(i);
       Receipt receipt = receipts.get(i);
-      ByteString frame =
+      frames.add(
           Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index())
-              .toByteString();
-      List<Whereabouts.User> recipients = audiences.of(each.state(), each.removed());
+              .toByteString());
       if (!each.wraps().isEmpty()) {
         wrapPushes.addTo(dispatch, each.wraps(), each.state().access().members().keySet());
       }
-      dispatch.add(frame, recipients);
-      notes.add(() -> trails.add(each, frame, recipients, afterPosition));
-    }
-    long now = services.scheduler().nanoTime();
-    boolean toAll = now - cursorsSentNanos > CURSOR_NANOS;
-    if (toAll) {
-      cursorsSentNanos = now;
+      dispatch.add(frames.getLast(), recipients.get(i));
     }
     Runnable witnessed = services.trace().onApplied(Landed.traceKeys(landed));
-    services.cluster().writeAfter(() -> sendToFollowers(dispatch, toAll, witnessed));
-    notes.forEach(Runnable::run); // A ward's takes as long as the rest, and nobody waits for it.
+    services.cluster().writeAfter(() -> sendLive(dispatch, landed.size(), witnessed));
+    return frames;
   }
 
-  private void sendToFollowers(Dispatch dispatch, boolean toAll, Runnable witnessed) {
-    for (String gateway : followers) {
-      if (toAll || dispatch.concerns(gateway)) {
-        outlet.send(gateway, dispatch.messageFor(gateway, shard, position), witnessed);
+  private void sendLive(Dispatch dispatch, int changes, Runnable witnessed) {
+    long now = services.scheduler().nanoTime();
+    boolean toAll = now - positionsSentNanos > POSITION_NANOS;
+    positionsSentNanos = toAll ? now : positionsSentNanos;
+    long first = recent.stream().end();
+    // All are asked first, since what is sent to one counts against the others while it is held.
+    List<Follower> level = new ArrayList<>(followers.all());
+    level.removeIf(it -> it.next != first || !hasRoom(it.gateway));
+    for (Follower follower : level) {
+      follower.next += changes;
+      follower.behindSinceNanos = now;
+      if (toAll || dispatch.concerns(follower.gateway)) {
+        outlet.send(
+            follower.gateway, dispatch.messageFor(follower.gateway, shard, position), witnessed);
+      }
+    }
+  }
+
+  private boolean hasRoom(String gateway) {
+    return outlet.unsentBytes(gateway) <= MOST_UNSENT_BYTES;
+  }
+
+  /** Answers at once, so that the gateway's sends wait for no push. */
+  synchronized void follow(String gateway, Follow request) {
+    // A closed shard may have gone over to a late backup, in which positions mean something else.
+    boolean canGoOn =
+        request.hasAfter()
+            && request.getAfter() <= position
+            && !services.cluster().mayHaveLostData(shard)
+            && whereabouts.hasHadUsers(
+                gateway); // If not, as after a cut, those who come will sync.
+    OptionalLong next =
+        canGoOn ? recent.stream().firstAfter(request.getAfter()) : OptionalLong.empty();
+    if (next.isEmpty()) {
+      skipToTheEnd(gateway);
+      return;
+    }
+    followers.put(gateway, next.getAsLong(), services.scheduler().nanoTime());
+    sendFollowing(gateway, request.getAfter(), true);
+    catchUpSoon();
+  }
+
+  /** The gateway's devices must sync. */
+  private void skipToTheEnd(String gateway) {
+    followers.put(gateway, recent.stream().end(), services.scheduler().nanoTime());
+    sendFollowing(gateway, position, false);
+  }
+
+  private void sendFollowing(String gateway, long from, boolean complete) {
+    Following.Builder following = Following.newBuilder().setPosition(from).setComplete(complete);
+    outlet.send(gateway, PeerMessage.newBuilder().setShard(shard).setFollowing(following).build());
+  }
+
+  private void catchUpSoon() {
+    if (!catchingUp && followers.isAnyBefore(recent.stream().end())) {
+      catchingUp = true;
+      catcher.schedule(this::catchUp, 0);
+    }
+  }
+
+  private void catchUp() {
+    Optional<Stretch> stretch = nextStretch();
+    stretch.ifPresent(it -> withStore.accept(store -> serve(it, store)));
+    synchronized (this) {
+      catchingUp = followers.isAnyBefore(recent.stream().end());
+      if (catchingUp) {
+        catcher.schedule(this::catchUp, stretch.isPresent() ? 0 : FULL_LINK_NANOS);
+      }
+    }
+  }
+
+  private synchronized Optional<Stretch> nextStretch() {
+    for (Follower follower : List.copyOf(followers.all())) {
+      if (follower.next < recent.stream().start()) {
+        skipToTheEnd(follower.gateway);
+      }
+    }
+    return followers.nextStretch(recent.stream().end(), this::hasRoom);
+  }
+
+  private void serve(Stretch stretch, ChainStore store) {
+    int[] gateways =
+        stretch.due().stream().mapToInt(it -> whereabouts.numberOf(it.gateway)).toArray();
+    List<Change> wanted = new ArrayList<>();
+    List<List<Whereabouts.User>> recipients = new ArrayList<>();
+    long next = stretch.from();
+    long bytes = 0;
+    for (Change change : recent.stream().slice(stretch.from(), stretch.to())) {
+      if (change.number != next || bytes >= STRETCH_BYTES) {
+        break;
+      }
+      next++;
+      // Not the change's own list, which lacks those who first came online after it.
+      List<Whereabouts.User> users = recent.recipientsNow(change, store);
+      if (Iterables.any(users, user -> user.isOnAny(gateways))) {
+        wanted.add(change);
+        recipients.add(users);
+        bytes += change.pushBytes();
+      }
+    }
+    Dispatch dispatch = new Dispatch(whereabouts);
+    List<ByteString> frames = recent.frames().of(wanted, store);
+    for (int i = 0; i < frames.size(); i++) {
+      dispatch.add(frames.get(i), recipients.get(i));
+    }
+    finish(stretch, next, dispatch);
+  }
+
+  private synchronized void finish(Stretch stretch, long next, Dispatch dispatch) {
+    boolean isAll = next == recent.stream().end();
+    Change unsent = isAll ? null : recent.stream().get(next);
+    long through = isAll ? position : unsent == null ? 0 : unsent.position - 1;
+    for (Follower follower : Iterables.filter(stretch.due(), followers::stillHas)) {
+      follower.next = next;
+      if (isAll || dispatch.concerns(follower.gateway)) {
+        outlet.send(follower.gateway, dispatch.messageFor(follower.gateway, shard, through));
+      }
+      if (isAll) {
+        long tookNanos = services.scheduler().nanoTime() - follower.behindSinceNanos;
+        waits.record(tookNanos, TimeUnit.NANOSECONDS);
       }
     }
   }
@@ -197,71 +266,15 @@ final class Publisher {
     }
   }
 
-  /** Starts pushing to a gateway. Gives the replay that it is owed, which reads the disk. */
-  synchronized Consumer<ChainStore> follow(String gateway, Follow request) {
-    followers.add(gateway);
-    // A closed shard may have gone over to a late backup, in which positions mean something else.
-    if (!request.hasAfter()
-        || request.getAfter() < forgottenThrough
-        || services.cluster().mayHaveLostData(shard)
-        || !whereabouts.hasHadUsers(gateway)) { // As after a cut. Those who come will sync.
-      replays.decline(gateway, position);
-    } else {
-      List<Change> missed =
-          recent.reversed().stream().takeWhile(it -> it.position() > request.getAfter()).toList();
-      long first = changesForgotten + recent.size() - missed.size();
-      long nowNanos = services.scheduler().nanoTime();
-      replays.owe(new Replays.Missed(gateway, first, missed.reversed(), position, nowNanos));
-    }
-    return replays::pay;
-  }
-
-  /**
-   * Sends connections that a gateway has taken over what may have died with the one before. A lost
-   * site's would hold up the caller, which carries all of this node's links, and so silence it.
-   */
-  void replayTo(String gateway, Presence taken) {
-    long sinceNanos =
-        services.scheduler().nanoTime()
-            - services.cluster().lagNanos(taken.getTakenFrom())
-            - PASSAGE_NANOS;
-    services.scheduler().spawn(() -> replaySince(sinceNanos, gateway, taken));
-  }
-
-  /** Waits for a push that is under way, which may have missed a newcomer, to reach the trails. */
-  private synchronized boolean isFollowed() {
-    return !followers.isEmpty();
-  }
-
-  private void replaySince(long sinceNanos, String gateway, Presence taken) {
-    if (!isFollowed()) {
-      return;
-    }
-    for (Presence.Connection each : taken.getArrivedList()) {
-      List<ByteString> frames = trails.since(sinceNanos, new UserId(each.getUser()));
-      if (!frames.isEmpty()) {
-        Reply.Builder reply = Reply.newBuilder().setSession(each.getSession()).addAllFrames(frames);
-        outlet.send(gateway, PeerMessage.newBuilder().setReply(reply).build());
-      }
-    }
-  }
-
   synchronized void unfollow(String gateway) {
     followers.remove(gateway);
-    replays.cancel(gateway);
   }
 
   /** This replica no longer leads. */
   synchronized void dismissFollowers() {
-    replays.cancelAll();
-    followers.forEach(
-        g ->
-            outlet.sendAtOnce(
-                g, encode(PeerMessage.newBuilder().setNotLeading(NotLeading.newBuilder()))));
-    followers.clear();
-  }
-
-  private PeerMessage encode(PeerMessage.Builder message) {
-    return message.setShard(shard).build();
+    PeerMessage.Builder word = PeerMessage.newBuilder().setShard(shard);
+    PeerMessage notLeading = word.setNotLeading(NotLeading.newBuilder()).build();
+    followers.all().forEach(follower -> outlet.sendAtOnce(follower.gateway, notLeading));
+    followers.all().clear();
   }
 }

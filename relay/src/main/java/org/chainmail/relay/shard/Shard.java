@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.storage.DamageException;
@@ -20,11 +21,12 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
-import org.chainmail.relay.peer.Presence;
+import org.chainmail.relay.peer.Resume;
 import org.chainmail.relay.peer.Salvaged;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Payer;
@@ -40,6 +42,7 @@ import org.chainmail.relay.store.Upkeep;
 import org.chainmail.relay.store.WrapPurge;
 import org.chainmail.relay.trace.Step;
 import org.chainmail.storage.StorageException;
+import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.witness.LastHeads;
@@ -56,7 +59,10 @@ final class Shard implements ShardMachine {
   private final Whereabouts whereabouts;
   private final Consumer<Shard> onClose;
   private final Outlet outlet;
+  private final Recent recent;
   private final Publisher feed;
+  private final Resumer resumer;
+  private final DigestLearner learner;
   private final Upkeep upkeep;
   private final Rewriter rewriter;
   private final Salvage salvage;
@@ -75,7 +81,8 @@ final class Shard implements ShardMachine {
       Replica replica,
       ShardServices services,
       Whereabouts whereabouts,
-      PushMemory pushes,
+      LongSupplier recentBytes,
+      Scheduler.Worker catcher,
       Consumer<Shard> onClose)
       throws IOException {
     this.number = number;
@@ -86,7 +93,10 @@ final class Shard implements ShardMachine {
     scheduler = services.scheduler();
     this.onClose = onClose;
     outlet = new Outlet(services.cluster(), replica);
-    feed = new Publisher(number, services, outlet, whereabouts, pushes);
+    recent = new Recent(services, whereabouts, recentBytes);
+    feed = new Publisher(number, services, outlet, whereabouts, recent, catcher, this::withStore);
+    resumer = new Resumer(number, recent, outlet, services);
+    learner = new DigestLearner(whereabouts, recent.trails());
     upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
     salvage = new Salvage(number, services);
@@ -112,9 +122,7 @@ final class Shard implements ShardMachine {
     if (leadership == null) {
       return false;
     }
-    Consumer<ChainStore> replay = feed.follow(gateway, request);
-    // Not behind the readers' queue: every send through this gateway waits for it.
-    scheduler.spawn(() -> withStore(replay));
+    feed.follow(gateway, request);
     return true;
   }
 
@@ -134,8 +142,38 @@ final class Shard implements ShardMachine {
     }
   }
 
-  void replayTo(String gateway, Presence taken) {
-    feed.replayTo(gateway, taken);
+  /** Gives false unless this replica leads. */
+  boolean resume(String gateway, Resume request) {
+    Leadership current = leadership;
+    if (current != null) {
+      var _ =
+          current
+              .readFresh(it -> resumer.answer(gateway, request, it))
+              .whenComplete(
+                  (answer, failure) -> {
+                    if (failure == null) {
+                      outlet.send(gateway, answer);
+                    } else {
+                      outlet.sendAtOnce(gateway, resumer.putOff(request));
+                      if (failure.getCause() instanceof StorageException damage) {
+                        onFailure(damage);
+                      }
+                    }
+                  });
+    }
+    return current != null;
+  }
+
+  void learnDigests() {
+    withStore(it -> learner.step(headsIn(it), scheduler.nanoTime()));
+  }
+
+  List<ConversationHead> storedHeads(UserId user) {
+    return headsIn(store).stored(user);
+  }
+
+  private HeadList headsIn(ChainStore current) {
+    return new HeadList(number, current, recent, services.meters());
   }
 
   boolean leads() {
@@ -301,6 +339,7 @@ final class Shard implements ShardMachine {
 
   private void apply(long position, ParsedCommand command) {
     long beganNanos = scheduler.nanoTime();
+    recent.trails().onApplying(position);
     Transaction.Outcome outcome =
         Transaction.apply(store, position, List.of(command), services.directory()::losesItsWraps);
     long now = scheduler.nanoTime();
@@ -310,7 +349,7 @@ final class Shard implements ShardMachine {
     if (leads()) {
       services.trace().stampAt(beganNanos, Step.COMMITTED, Landed.traceKeys(outcome.landed()));
     }
-    feed.publish(position, outcome);
+    feed.publish(position, outcome, store);
     runsCopied.add(outcome.copied().size());
     Leadership current = leadership;
     if (current != null) {
@@ -360,7 +399,7 @@ final class Shard implements ShardMachine {
   public synchronized void onLeaderStart(long term) {
     onLeaderStop();
     long now = scheduler.nanoTime();
-    whereabouts.waking.onTookOver(taker -> withStore(it -> feed.readLegacy(it, now, taker)));
+    whereabouts.waking.onTookOver(taker -> withStore(it -> recent.readLegacy(it, now, taker)));
 
     Sequencer sequencer =
         new Sequencer(
@@ -383,6 +422,7 @@ final class Shard implements ShardMachine {
             store,
             sequencer,
             feed,
+            recent,
             services,
             whereabouts,
             this::refusalOf,

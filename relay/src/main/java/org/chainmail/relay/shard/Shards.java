@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,12 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Forwarded;
@@ -20,8 +23,10 @@ import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.Resume;
 import org.chainmail.relay.peer.Salvaged;
 import org.chainmail.relay.trace.Step;
+import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.witness.LastHeads;
 
@@ -29,18 +34,26 @@ import org.chainmail.wire.witness.LastHeads;
 public final class Shards implements ShardMachine.Factory, AutoCloseable {
   private static final Duration TIDY_EVERY = Duration.ofSeconds(5);
 
+  /** For the replicas' streams together, and again for their frames. */
+  private static final long RECENT_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
   private final Whereabouts whereabouts = new Whereabouts();
-  private final PushMemory pushes = new PushMemory(Runtime.getRuntime().maxMemory() / 32);
   private final ShardServices services;
   private final List<Scheduler.Worker> upkeep;
 
+  /** Serves the gateways that are behind, so a crowd of those takes one core at most. */
+  private final Scheduler.Worker catcher;
+
   public Shards(ShardServices services) {
     this.services = services;
+    catcher = services.scheduler().newWorker("catch-up");
     // A worker for each job, so that none waits for another: a rewrite can take hours.
     upkeep =
         Lists.newArrayList(
+            catcher,
             repeat("upkeep", Shard::tidy, TIDY_EVERY),
+            repeat("digests", Shard::learnDigests, DigestLearner.STEP_EVERY),
             repeat("store-sync", Shard::sync, Duration.ofMillis(250)),
             repeat("rewriter", Shard::rewriteFiles, TIDY_EVERY),
             repeat("disk-space", Shard::reportDiskSpace, Duration.ofSeconds(1)));
@@ -68,9 +81,20 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
   public ShardMachine open(int number, Path folder, Replica replica) throws IOException {
     Shard shard =
         new Shard(
-            number, folder, replica, services, whereabouts, pushes, s -> shards.remove(number, s));
+            number,
+            folder,
+            replica,
+            services,
+            whereabouts,
+            this::recentBytes,
+            catcher,
+            s -> shards.remove(number, s));
     shards.put(number, shard);
     return shard;
+  }
+
+  private long recentBytes() {
+    return RECENT_BYTES / Math.max(1, shards.size());
   }
 
   /** Before the node joins the cluster. */
@@ -90,9 +114,7 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     if (frame.getAppend().getQuiet()) {
       whereabouts.waking.onQuiet(frame.getAppend());
     }
-    if (frame.hasSync()) {
-      pushes.onSync();
-    }
+
     Caller caller =
         new Caller(
             shard.outlet(),
@@ -130,6 +152,13 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     }
   }
 
+  public void onResume(String gateway, int number, Resume request) {
+    Shard shard = shards.get(number);
+    if (shard == null || !shard.resume(gateway, request)) {
+      disclaim(gateway, number);
+    }
+  }
+
   public void onDiskSpace(String node, int number, DiskSpace disk) {
     Shard shard = shards.get(number);
     if (shard != null) {
@@ -149,6 +178,12 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     if (shard != null) {
       shard.salvage().onTaken(salvaged);
     }
+  }
+
+  /** What a full sync would list, for checking the answers that come from memory. */
+  @VisibleForTesting
+  public List<ConversationHead> storedHeads(int number, UserId user) {
+    return Objects.requireNonNull(shards.get(number)).storedHeads(user);
   }
 
   boolean leadsAny() {
@@ -173,9 +208,6 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
 
   public void onPresence(String gateway, Presence presence) {
     whereabouts.update(gateway, presence);
-    if (!presence.getTakenFrom().isEmpty()) {
-      shards.values().forEach(shard -> shard.replayTo(gateway, presence));
-    }
     whereabouts.waking.onWatches(gateway, presence.getWatchesList());
   }
 

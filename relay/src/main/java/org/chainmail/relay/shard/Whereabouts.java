@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Presence;
 
@@ -23,19 +23,27 @@ final class Whereabouts {
     /** They count from 0, with no gaps. */
     final int number;
 
+    final String name;
+
     /**
      * For each connection, the number of its gateway and then its session. In one array that is
      * never changed, since each further object would cost each recipient a cache miss.
      */
     volatile long[] connections = NOWHERE;
 
-    private User(int number) {
+    private User(int number, String name) {
       this.number = number;
+      this.name = name;
     }
 
-    boolean isOn(int gateway) {
+    boolean isOnAny(int[] gateways) {
       long[] pairs = connections;
-      return IntStream.range(0, pairs.length / 2).anyMatch(i -> pairs[2 * i] == gateway);
+      for (int i = 0; i < pairs.length; i += 2) {
+        if (Ints.contains(gateways, (int) pairs[i])) {
+          return true;
+        }
+      }
+      return false;
     }
 
     /** A new link can bring word of a connection twice. */
@@ -110,6 +118,11 @@ final class Whereabouts {
     return users.size();
   }
 
+  /** Up to so many, from one number on. */
+  synchronized List<User> numbered(int from, int most) {
+    return List.copyOf(byNumber.subList(from, Math.min(byNumber.size(), from + most)));
+  }
+
   /** For a user who has a device online. */
   User enrol(String name) {
     User known = users.get(name);
@@ -120,7 +133,7 @@ final class Whereabouts {
     return users.computeIfAbsent(
         name,
         _ -> {
-          byNumber.add(new User(byNumber.size()));
+          byNumber.add(new User(byNumber.size(), name));
           return byNumber.getLast();
         });
   }

@@ -143,6 +143,15 @@ public final class ChainStore implements AutoCloseable {
     return files.chains().read(conversation.founding(), ChainRecord.SUMMARY_BYTES).summary();
   }
 
+  /** Of a conversation that exists. It decodes no more of the state than that. */
+  public List<UserId> membersOf(ConversationId conversation) {
+    ChainRecord start = files.chains().read(conversation.founding(), ChainRecord.SMALL_BYTES);
+    while (start.size() < start.bytesThroughAccess()) {
+      start = files.chains().read(conversation.founding(), start.bytesThroughAccess());
+    }
+    return start.members();
+  }
+
   /** How many entries the shard has stored since this one, which must be committed. */
   public long age(ConversationId conversation, long index) {
     ChainRecord start = files.chains().read(conversation.founding(), ChainRecord.SUMMARY_BYTES);

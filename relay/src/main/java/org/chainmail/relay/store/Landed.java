@@ -24,6 +24,15 @@ public record Landed(
     ChainState state,
     List<UserId> removed,
     List<Wrap> wraps) {
+  public Saved saved() {
+    int bytes = 0;
+    for (ByteString entry : entries) {
+      bytes += entry.size();
+    }
+    return new Saved(
+        state.conversation(), previous.index() + 1, state.head().index(), removed, bytes);
+  }
+
   public static long[] traceKeys(List<Landed> landed) {
     List<ByteString> entries = new ArrayList<>(landed.size());
     landed.forEach(each -> entries.addAll(each.entries));

@@ -1,6 +1,7 @@
 package org.chainmail.relay.store;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,11 +16,13 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
@@ -42,20 +45,19 @@ public final class Transaction {
   /**
    * What the commands did.
    *
-   * @param copied the runs that landed as another leader had packed them, with nothing to push
+   * @param copied the runs that landed as another leader had packed them, and so were not decoded
    * @param missed conversations in which a run did not land
    * @param written the bytes that users stored
-   * @param unsettled users for whom more changed than that messages or foundings were pushed
+   * @param unsettled users whose heads changed otherwise than their pushes tell
+   * @param erased conversations in which bodies are no longer served
    */
   public record Outcome(
       List<Landed> landed,
-      List<Copied> copied,
+      List<Saved> copied,
       Set<ConversationId> missed,
       List<Written> written,
-      Set<UserId> unsettled) {}
-
-  /** The index is that of the run's last entry. */
-  public record Copied(ConversationId conversation, long index) {}
+      Set<UserId> unsettled,
+      Set<ConversationId> erased) {}
 
   public record Written(Payer account, long bytes) {}
 
@@ -74,7 +76,8 @@ public final class Transaction {
           new ArrayList<>(),
           new HashSet<>(),
           new ArrayList<>(),
-          new HashSet<>());
+          new HashSet<>(),
+          new HashSet<>(0));
 
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
@@ -127,10 +130,7 @@ public final class Transaction {
         case DISCARD -> discard(operation.getDiscard());
         case MARK ->
             write(changes -> StoredMarks.put(operation.getUser(), operation.getMark(), changes));
-        case LATE_ERASURE ->
-            write(
-                changes ->
-                    LateOrders.obey(store, operation.getLateErasure().toByteArray(), changes));
+        case LATE_ERASURE -> obey(operation.getLateErasure().toByteArray());
         case LATE_HOLD ->
             write(
                 changes -> LateOrders.hold(store, operation.getLateHold().toByteArray(), changes));
@@ -141,6 +141,11 @@ public final class Transaction {
             throw new IllegalStateException("the log holds an operation of a later release");
       }
     }
+  }
+
+  private void obey(byte[] lateErasure) {
+    write(changes -> LateOrders.obey(store, lateErasure, changes));
+    outcome.erased.add(LateErasure.decode(lateErasure).part());
   }
 
   private void raiseLevel(Level level) {
@@ -169,7 +174,7 @@ public final class Transaction {
       chains.publish();
       outcome.written.add(new Written(Payer.ordinary(run.sender()), bytes));
       if (judged.isEmpty()) {
-        outcome.copied.add(new Copied(store.conversation(run.founding()), chain.length() - 1));
+        noteCopied(store.conversation(run.founding()), run.previous().index() + 1, chain, bytes);
       } else {
         JudgedRun own = judged.get(place);
         store.keepDecoded(own.fits().state(), chain);
@@ -177,6 +182,20 @@ public final class Transaction {
           deliveries.add(own, i, List.of());
         }
       }
+    }
+  }
+
+  /** A race's runs follow each other, and become one. */
+  private void noteCopied(ConversationId conversation, long first, ChainRecord chain, long bytes) {
+    Saved before = outcome.copied.isEmpty() ? null : outcome.copied.getLast();
+    if (before != null
+        && before.last() + 1 == first
+        && before.conversation().equals(conversation)) {
+      outcome.copied.removeLast();
+      noteCopied(conversation, before.first(), chain, before.bytes() + bytes);
+    } else {
+      outcome.copied.add(
+          new Saved(conversation, first, chain.length() - 1, List.of(), Ints.saturatedCast(bytes)));
     }
   }
 
@@ -277,12 +296,13 @@ public final class Transaction {
       return 0;
     }
     Access earlier = store.chain(conversation).state().access();
-    boolean unsettling = !push;
+
     List<UserId> lateReaders = chain.isFrozen() ? LateReaders.of(store, conversation) : List.of();
     for (int i = 0; i < run.entries().size(); i++) {
       Entry entry = run.entries().get(i);
       ChainState after = run.fits().steps().get(i).state();
       List<UserId> removed = EntryFacts.put(store, entry, earlier, after, changes);
+      noteUntold(entry, earlier, after);
       earlier = after.access();
       if (!lateReaders.isEmpty()) {
         // A removal that comes back is older than their seat.
@@ -293,7 +313,7 @@ public final class Transaction {
         removed = Stream.concat(removed.stream(), lateReaders.stream()).distinct().toList();
       }
       outcome.unsettled.addAll(removed);
-      unsettling |= entry.header().kind() != Kind.MESSAGE && entry.header().kind() != Kind.FOUND;
+
       if (push) {
         deliveries.add(run, i, removed);
       }
@@ -318,10 +338,21 @@ public final class Transaction {
       chains.publishWhole();
     }
     store.keepDecoded(last, chain);
-    if (unsettling) {
+    if (!push) {
       unsettledChains.add(conversation);
     }
     return bytes + changes.bytes();
+  }
+
+  /** A newcomer's head does not follow from the one before it, as the other members' do. */
+  private void noteUntold(Entry entry, Access earlier, ChainState after) {
+    if (entry.header().kind() != Kind.MESSAGE
+        && Control.of(entry) instanceof Control.Members change) {
+      change.added().forEach(seat -> outcome.unsettled.add(seat.user()));
+    }
+    if (after.access().erasedBefore() > earlier.erasedBefore()) {
+      outcome.erased.add(after.conversation());
+    }
   }
 
   /** For what release 0.2.0 left in the log. */
@@ -336,7 +367,7 @@ public final class Transaction {
       run.getEntriesList().forEach(packed -> files.append(chain, packed.asReadOnlyByteBuffer()));
       chain.setState(ChainState.decode(run.getState().toByteArray()));
       chains.publishWhole();
-      outcome.copied.add(new Copied(conversation, chain.length() - 1));
+      noteCopied(conversation, run.getIndex(), chain, run.getSerializedSize());
     }
   }
 

@@ -38,32 +38,28 @@ class ShardRouteTest {
           new Random(1),
           meters,
           Trace.unread());
-  private final Spares spares =
-      new Spares(cluster, sessions, new Shedding(loops, Random::new), 1, meters);
   private final ShardRoute route =
-      new ShardRoute(0, cluster, sessions, spares, loops, Ticker.newMockTicker(), meters);
+      new ShardRoute(0, cluster, sessions, loops, Ticker.newMockTicker(), new Random(1), meters);
 
   @BeforeEach
   void followTheFirstLeader() {
     List.of("n1", "n2", "n3").forEach(sessions::onLinkUp);
     route.follow("n1");
-    route.onFollowing("n1", replayedThrough(10));
+    route.onFollowing("n1", goingOnAfter(10));
   }
 
   @Test
-  void sendsLeaveOnceNewPushesOvertakeTheReplay() {
+  void sendsLeaveAsSoonAsTheLeaderAnswersHoweverFarBehindItsPushesAre() {
     route.follow("n2");
-    route.onPushes("n2", 0);
     route.onPushes("n1", 11);
     assertThat(route.isFollowing()).isFalse();
 
-    route.onPushes("n2", 30);
-
+    route.onFollowing("n2", goingOnAfter(10));
     assertThat(route.isFollowing()).isTrue();
   }
 
   @Test
-  void aReplayThatNeverEndedIsAskedOfTheNextLeader() {
+  void pushesThatComeAheadOfTheAnswerMoveNoPosition() {
     route.follow("n2");
     route.onPushes("n2", 30);
     route.onPushes("n2", 31);
@@ -74,10 +70,10 @@ class ShardRouteTest {
   }
 
   @Test
-  void oneThatEndedIsNot() {
+  void thoseBehindItDo() {
     route.follow("n2");
     route.onPushes("n2", 30);
-    route.onFollowing("n2", replayedThrough(29));
+    route.onFollowing("n2", goingOnAfter(29));
     route.onPushes("n2", 31);
 
     route.follow("n3");
@@ -105,7 +101,7 @@ class ShardRouteTest {
     return route;
   }
 
-  private static Following replayedThrough(long position) {
+  private static Following goingOnAfter(long position) {
     return Following.newBuilder().setPosition(position).setComplete(true).build();
   }
 }

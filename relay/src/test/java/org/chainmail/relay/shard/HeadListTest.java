@@ -1,7 +1,9 @@
 package org.chainmail.relay.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -10,10 +12,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.chainmail.frames.HeadDigests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -23,14 +25,15 @@ import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.Heads;
 import org.chainmail.wire.relay.HeldHeads;
 import org.chainmail.wire.relay.KeysWanted;
+import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Sync;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,10 +44,13 @@ class HeadListTest {
   private static final UserId BOB = new UserId("bob");
 
   private final Whereabouts whereabouts = new Whereabouts();
-  private final PushMemory memory = new PushMemory(64 << 10);
-  private final RecentPushes trails = new RecentPushes(memory, whereabouts, () -> 0);
   private final List<ByteString> pushed = new ArrayList<>();
   private final Staff staff = new Staff();
+  private final Recent recent =
+      new Recent(
+          OverloadTest.servicesOf(new OverloadTest.SlowLink(), new SimulatedScheduler(1), staff),
+          whereabouts,
+          () -> 64 << 10);
   private final Map<ConversationId, Long> held = new HashMap<>();
   private ChainStore store;
   private HeadList heads;
@@ -56,7 +62,7 @@ class HeadListTest {
       held.put(found(), 0L);
     }
     pushed.clear();
-    heads = new HeadList(0, store, trails, new SimpleMeterRegistry());
+    heads = new HeadList(0, store, recent, new SimpleMeterRegistry());
   }
 
   @AfterEach
@@ -126,18 +132,33 @@ class HeadListTest {
   }
 
   @Test
-  void morePushesAreKeptOnlyWhileACrowdSyncs() {
+  void aPushWhoseFrameNoLongerFitsIsMadeAgain() {
     sync(2048);
     List<ConversationId> active = List.copyOf(held.keySet()).subList(0, 150);
-    IntStream.range(0, 1000).forEach(_ -> memory.onSync());
-    active.forEach(this::post);
-    assertThat(heads.answer(BOB, request(2048).build()).missed()).isEqualTo(pushed);
+    active.forEach(id -> post(id, "x".repeat(100)));
 
-    for (int i = 0; i < 10; i++) {
-      active.forEach(id -> held.merge(id, 1L, Long::sum));
-      active.forEach(this::post);
-    }
-    assertThat(heads.answer(BOB, request(2048).build()).missed()).isEmpty();
+    List<ByteString> missed = heads.answer(BOB, request(2048).build()).missed();
+
+    assertThat(missed).hasSize(150).doesNotContain(pushed.getFirst());
+    assertThat(deliveryIn(missed.getFirst()).getEntriesList()).containsExactly(pushed.getFirst());
+  }
+
+  @Test
+  void noKeptFrameOutlivesAnOrderToErase() {
+    sync(2048);
+    ConversationId id = held.keySet().iterator().next();
+    post(id);
+    ChainState state = store.chain(id).state();
+    Entry order = staff.control("alice", state, new Control.Erase(2));
+    apply(Operation.newBuilder().setAppend(staff.run(state.head(), order)));
+
+    List<ByteString> missed = heads.answer(BOB, request(2048).build()).missed();
+
+    assertThat(missed).hasSize(2).noneMatch(frame -> frame.toStringUtf8().contains("stop dose"));
+  }
+
+  private static Delivery deliveryIn(ByteString frame) {
+    return assertDoesNotThrow(() -> RelayFrame.parseFrom(frame).getDelivery());
   }
 
   @Test
@@ -160,11 +181,13 @@ class HeadListTest {
   }
 
   @Test
-  void aTakeoverIsStillOwedThePushesFromBeforeAChangeThatNoPushTells() {
+  void aDeviceIsStillSentThePushesFromBeforeAChangeThatNoPushTells() {
     sync(2048);
     post(held.keySet().iterator().next());
-    trails.forget(List.of(BOB));
-    assertThat(trails.since(0, BOB)).endsWith(pushed.getLast());
+
+    recent.trails().onApplied(List.of(), List.of(), List.of(BOB));
+
+    assertThat(heads.answer(BOB, request(2048).build()).missed()).hasSize(1).isEqualTo(pushed);
   }
 
   @Test
@@ -206,8 +229,12 @@ class HeadListTest {
   }
 
   private void post(ConversationId conversation) {
+    post(conversation, "stop dose");
+  }
+
+  private void post(ConversationId conversation, String text) {
     ChainState state = store.chain(conversation).state();
-    Entry message = staff.message("alice", state, "stop dose");
+    Entry message = staff.message("alice", state, text);
     apply(Operation.newBuilder().setAppend(staff.run(state.head(), message)));
   }
 
@@ -217,16 +244,15 @@ class HeadListTest {
 
   private Transaction.Outcome write(Operation.Builder operation) {
     Command command = Command.newBuilder().addOperations(operation).build();
+    recent.trails().onApplying(store.appliedPosition() + 1);
     return Transaction.apply(
         store, store.appliedPosition() + 1, List.of(ParsedCommand.unjudged(command)), _ -> false);
   }
 
   private void publish(Transaction.Outcome outcome) {
-    for (Landed landed : outcome.landed()) {
-      pushed.add(landed.entries().getFirst());
-      trails.add(
-          landed, pushed.getLast(), whereabouts.find(List.of(BOB)), store.appliedPosition() - 1);
-    }
-    trails.forget(outcome.unsettled());
+    List<ByteString> frames = Lists.transform(outcome.landed(), it -> it.entries().getFirst());
+    pushed.addAll(frames);
+    recent.add(
+        store.appliedPosition(), outcome, recent.recipientsOf(outcome.landed()), frames, store);
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
+import org.chainmail.frames.HeadDigests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
@@ -43,6 +44,8 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Push;
+import org.chainmail.relay.peer.Pushes;
+import org.chainmail.relay.peer.Resume;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
@@ -74,28 +77,30 @@ class OverloadTest {
 
   @BeforeEach
   void lead(@TempDir Path folder) throws IOException {
-    shards =
-        new Shards(
-            new ShardServices(
-                link,
-                scheduler,
-                staff.node("n1"),
-                staff.trust(),
-                new DirectoryState(),
-                new Tuning(64 << 20),
-                new DataDisk(() -> Long.MAX_VALUE, 0),
-                new Budgets(Long.MAX_VALUE),
-                Contention.Policy.OFFERS,
-                new SimpleMeterRegistry(),
-                Trace.unread(),
-                Throwable::printStackTrace,
-                Optional.empty()));
+    shards = new Shards(servicesOf(link, scheduler, staff));
     leader = shards.open(0, folder, new HeldReplica(barrier, output -> gate.execute(output)));
     Entry founding = staff.founding(List.of("alice", "bob"));
     state = ChainState.empty(founding.header().conversation());
     commit(founding);
     leader.onLeaderStart(1);
     connectBob(GATEWAY);
+  }
+
+  static ShardServices servicesOf(Cluster link, Scheduler scheduler, Staff staff) {
+    return new ShardServices(
+        link,
+        scheduler,
+        staff.node("n1"),
+        staff.trust(),
+        new DirectoryState(),
+        new Tuning(64 << 20),
+        new DataDisk(() -> Long.MAX_VALUE, 0),
+        new Budgets(Long.MAX_VALUE),
+        Contention.Policy.OFFERS,
+        new SimpleMeterRegistry(),
+        Trace.unread(),
+        Throwable::printStackTrace,
+        Optional.empty());
   }
 
   private void connectBob(String gateway) {
@@ -114,21 +119,19 @@ class OverloadTest {
   }
 
   @Test
-  void aReplayThatFitsIsComplete() throws Exception {
+  void aGatewayIsAnsweredAtOnceAndThenSentWhatItMissed() throws Exception {
     commitLargeMessages(3);
+
     shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
-    for (int i = 0; i < 3; i++) {
-      assertThat(link.next().getPushes().getPushesCount()).isOne();
-    }
-    assertThat(link.next().getFollowing().getComplete()).isTrue();
+
+    assertThat(indexesReplayed(link.sent)).containsExactly(1L, 2L, 3L);
   }
 
   @Test
   void aTakeoverIsNotReplayedOnTheThreadOfTheLinks() throws Exception {
-    shards.onFollow(GATEWAY, 0, Follow.getDefaultInstance());
+    barrier.complete(null);
+    ((Shard) leader).learnDigests();
     commit(staff.message("alice", state, "stop dose"));
-    assertThat(link.next().hasFollowing()).isTrue();
-    assertThat(link.next().hasPushes()).isTrue();
     CompletableFuture<Thread> replayer = new CompletableFuture<>();
     gate =
         output -> {
@@ -136,11 +139,17 @@ class OverloadTest {
           output.run();
         };
 
-    var bob = Presence.Connection.newBuilder().setUser("bob").setSession(2);
-    shards.onPresence(GATEWAY, Presence.newBuilder().setTakenFrom("n3").addArrived(bob).build());
+    resumeBob();
 
-    assertThat(link.nextAnswer().hasDelivery()).isTrue();
+    assertThat(link.next().getResumed().getMissed().getPushesCount()).isOne();
     assertThat(replayer.get()).isNotEqualTo(Thread.currentThread());
+  }
+
+  private void resumeBob() {
+    var bob =
+        Resume.Device.newBuilder().setUser("bob").setMark(HeadDigests.of(state.conversation(), 0));
+    bob.setId(Protos.bytes(staff.device("bob").certificate().id()));
+    shards.onResume(GATEWAY, 0, Resume.newBuilder().addDevices(bob).build());
   }
 
   @Test
@@ -154,16 +163,13 @@ class OverloadTest {
   }
 
   @Test
-  void askingAgainInMidReplayStartsNoSecondOne() throws Exception {
+  void askingAgainInMidReplayEndsTheFirstOne() throws Exception {
     commitLargeMessages(3);
-    Follow follow = Follow.newBuilder().setAfter(1).build();
-    Runnable afterFirstBatch = () -> shards.onFollow(GATEWAY, 0, follow);
-    onceInMidRead(() -> onceInMidRead(afterFirstBatch));
+    onceInMidRead(() -> shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(3).build()));
 
-    shards.onFollow(GATEWAY, 0, follow);
-    assertThat(indexesReplayed(link.sent)).containsExactly(1L, 2L, 3L);
+    shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
 
-    shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(3).build());
+    assertThat(link.next().getFollowing().getPosition()).isOne();
     assertThat(indexesReplayed(link.sent)).containsExactly(3L);
   }
 
@@ -214,29 +220,30 @@ class OverloadTest {
         };
   }
 
-  private static List<Long> indexesReplayed(BlockingQueue<byte[]> sent) throws Exception {
+  private List<Long> indexesReplayed(BlockingQueue<byte[]> sent) throws Exception {
+    assertThat(SlowLink.next(sent).getFollowing().getComplete()).isTrue();
     List<Long> indexes = new ArrayList<>();
-    PeerMessage message = SlowLink.next(sent);
-    for (; message.hasPushes(); message = SlowLink.next(sent)) {
-      for (Push push : message.getPushes().getPushesList()) {
+    for (long through = 0; through < leader.appliedPosition(); ) {
+      Pushes pushes = SlowLink.next(sent).getPushes();
+      for (Push push : pushes.getPushesList()) {
         indexes.add(RelayFrame.parseFrom(push.getFrame()).getDelivery().getIndex());
       }
+      through = pushes.getPosition();
+      link.unsent.set(0);
     }
-    assertThat(message.getFollowing().getComplete()).isTrue();
     return indexes;
   }
 
   @Test
-  void aReplayThatWouldOverflowTheLinkEndsInASync() throws Exception {
+  void aReplayWaitsForRoomOnTheLink() throws Exception {
     commitLargeMessages(48);
+
     shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
-    PeerMessage message = link.next();
-    while (message.hasPushes()) {
-      message = link.next();
-    }
-    assertThat(message.hasFollowing()).isTrue();
-    assertThat(message.getFollowing().getComplete()).isFalse();
-    assertThat(link.unsentBytes(GATEWAY)).isLessThan(40 << 20);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> link.unsent.get() > 4 << 20);
+    await().pollDelay(Duration.ofMillis(200)).until(() -> true);
+    assertThat(link.unsent.get()).isLessThan(6 << 20);
+    assertThat(indexesReplayed(link.sent)).hasSize(48).isSorted();
   }
 
   @Test
@@ -290,6 +297,7 @@ class OverloadTest {
     shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
 
     applied.get();
+    assertThat(link.next().hasFollowing()).isTrue();
     assertThat(link.next().hasNotLeading()).isTrue();
     assertThat(link.sent.poll(1, TimeUnit.SECONDS)).isNull();
   }
@@ -304,12 +312,13 @@ class OverloadTest {
     shards.onFollow(GATEWAY, 0, Follow.newBuilder().setAfter(1).build());
     commitLargeMessages(1);
     read("bob");
+    resumeBob();
     shards.onProbe(GATEWAY, 0, Probe.newBuilder().setTraffic(Traffic.APPENDS).build());
 
-    await().atMost(Duration.ofMinutes(1)).until(() -> held.size() + link.sent.size() == 5);
+    await().atMost(Duration.ofMinutes(1)).until(() -> held.size() + link.sent.size() == 6);
     assertThat(link.sent).isEmpty();
     held.forEach(Runnable::run);
-    assertThat(link.sent).hasSize(5);
+    assertThat(link.sent).hasSize(6);
   }
 
   private CompletableFuture<Void> stopLeadingAndApplyInMidRead() {
@@ -416,11 +425,6 @@ class OverloadTest {
     public long unsentBytes(String node) {
       beforeReading.run();
       return unsent.get();
-    }
-
-    @Override
-    public long lagNanos(String node) {
-      return TimeUnit.HOURS.toNanos(1);
     }
 
     @Override

@@ -372,9 +372,9 @@ public final class SimulatedDevice implements Program {
     withEachSocket(socket -> socket.cutIfTo(server));
   }
 
-  /** Its spare says that it takes over, though that node has no such plan and replays nothing. */
+  /** Its spare says that it takes over, though that node has no such plan . */
   public void feignTakeOver() {
-    TakeOver.Builder order = TakeOver.newBuilder().setSyncWithinMs(Integer.MAX_VALUE);
+    TakeOver order = TakeOver.getDefaultInstance();
     withEachSocket(
         socket -> socket.hearIfSpare(RelayFrame.newBuilder().setTakeOver(order).build()));
   }

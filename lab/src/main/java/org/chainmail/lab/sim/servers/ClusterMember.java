@@ -1,6 +1,7 @@
 package org.chainmail.lab.sim.servers;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.relay.shard.Shards;
 import org.jspecify.annotations.Nullable;
 
 /** A running node's part in a {@link SimulatedRelay}. */
@@ -213,11 +215,6 @@ final class ClusterMember implements Cluster {
   }
 
   @Override
-  public long lagNanos(String node) {
-    return PeerLinks.LONGEST_SILENCE_NANOS;
-  }
-
-  @Override
   public boolean isPartlyCutOff() {
     return peers().stream()
         .anyMatch(node -> node.stores() && !links.isUp(node.name()) && !isSilent(node.name()));
@@ -232,6 +229,14 @@ final class ClusterMember implements Cluster {
   public void send(String node, byte[] message) {
     links.send(
         node, message.length, peer -> peer.listener().onMessage(self(), ByteBuffer.wrap(message)));
+  }
+
+  @Override
+  public void send(String node, MessageLite message) {
+    if (machines instanceof Shards shards) {
+      relay.marks.flawIn(message, shards).ifPresent(flaw -> machine().world().halt(self(), flaw));
+    }
+    send(node, message.toByteArray());
   }
 
   @Override

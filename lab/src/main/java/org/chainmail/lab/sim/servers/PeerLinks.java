@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class PeerLinks {
   private static final long TICK_NANOS = 200_000_000;
   private static final int MOST_SILENT_TICKS = 4;
-  static final long LONGEST_SILENCE_NANOS = (MOST_SILENT_TICKS + 2) * TICK_NANOS;
 
   private final ClusterMember self;
   private final SimulatedThread thread;

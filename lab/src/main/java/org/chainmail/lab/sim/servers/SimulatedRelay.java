@@ -22,6 +22,8 @@ public final class SimulatedRelay {
 
   private static final int REPLICAS = 3;
 
+  final MarkAudit marks = new MarkAudit();
+
   private final SimulatedAuthority authority;
   private final Network network;
   private List<HostAndPort> witnesses = List.of();
@@ -143,6 +145,11 @@ public final class SimulatedRelay {
 
   Optional<SimulatedWitness> panel() {
     return panel;
+  }
+
+  /** How many times a leader has answered a device's sync from its mark alone. */
+  public long marksAccepted() {
+    return marks.accepted();
   }
 
   public List<SimulatedNode> nodes() {

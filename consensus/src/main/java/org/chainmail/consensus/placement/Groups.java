@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
@@ -61,6 +62,14 @@ public final class Groups {
 
   public static boolean takesDevices(NodeSpec node) {
     return node.getJob() != NodeSpec.Job.STORE;
+  }
+
+  public static Set<String> gateways(ClusterMap map) {
+    return map.getNodesList().stream()
+        .map(MapNode::getSpec)
+        .filter(Groups::takesDevices)
+        .map(NodeSpec::getName)
+        .collect(Collectors.toSet());
   }
 
   public static boolean stores(NodeSpec node) {

@@ -1,5 +1,6 @@
 package org.chainmail.consensus.replica;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
@@ -41,6 +44,7 @@ final class HandoverRule {
   private final String self;
   private final int group;
   private final NodeReports reports;
+  private final Supplier<Set<String>> gateways;
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
   private final Lag behindLog = new Lag(Duration.ofSeconds(1));
   private final long startedNanos;
@@ -48,11 +52,18 @@ final class HandoverRule {
   private List<Long> shardsLed = List.of();
   private long shardsLedSinceNanos;
 
-  HandoverRule(String self, int group, NodeReports reports, long startedNanos, long nowNanos) {
+  HandoverRule(
+      String self,
+      int group,
+      NodeReports reports,
+      Supplier<Set<String>> gateways,
+      long startedNanos,
+      long nowNanos) {
     this.startedNanos = startedNanos;
     this.self = self;
     this.group = group;
     this.reports = reports;
+    this.gateways = gateways;
     this.lastWellNanos = nowNanos;
   }
 
@@ -152,14 +163,27 @@ final class HandoverRule {
   }
 
   /**
-   * Whether one node alone reaches no witness, or else reaches fewer gateways, or is much slower.
+   * Whether one node alone reaches no witness, or else is cut off from the gateways, or is much
+   * slower.
    */
   private boolean isWorse(String node, String than) {
     if (isWitnessed(node) != isWitnessed(than)) {
       return isWitnessed(than);
     }
-    int cutOff = reports.of(node).getUnreachableCount() - reports.of(than).getUnreachableCount();
-    return cutOff > 0 || (cutOff == 0 && reports.isSlow(node) && !reports.isSlow(than));
+    return isCutOff(node, than)
+        || (!isCutOff(than, node) && reports.isSlow(node) && !reports.isSlow(than));
+  }
+
+  /**
+   * Whether it reaches a third of the gateways fewer than the other hears. Nodes give up their
+   * links to a stalled gateway at different moments, but each has stopped hearing it long before.
+   * And one gateway that reaches only some leaders sends its devices elsewhere.
+   */
+  private boolean isCutOff(String node, String beside) {
+    Set<String> all = gateways.get();
+    long lost = reports.of(node).getUnreachableList().stream().filter(all::contains).count();
+    long more = lost - Sets.intersection(NodeReports.unheardBy(reports.of(beside)), all).size();
+    return more > 0 && 3 * more >= all.size();
   }
 
   private boolean isWitnessed(String node) {

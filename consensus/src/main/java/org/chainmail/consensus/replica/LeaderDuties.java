@@ -120,7 +120,14 @@ final class LeaderDuties {
 
   private HandoverRule handover(long nowNanos) {
     if (handover == null) {
-      handover = new HandoverRule(context.self(), context.group(), reports, startedNanos, nowNanos);
+      handover =
+          new HandoverRule(
+              context.self(),
+              context.group(),
+              reports,
+              () -> Groups.gateways(context.services().map().get()),
+              startedNanos,
+              nowNanos);
     }
     return handover;
   }

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.NodeReport;
@@ -18,6 +20,7 @@ import org.chainmail.consensus.placement.SlowNodes;
 import org.junit.jupiter.api.Test;
 
 class HandoverRuleTest {
+  private static final List<String> GATEWAYS = List.of("g1", "g2", "g3", "g4", "g5", "g6");
   private static final int SHARD = 0;
   private static final long LAST_INDEX = 100;
   private static final long BUSY = 2 << 20;
@@ -27,7 +30,8 @@ class HandoverRuleTest {
 
   private final NodeReports reports = new NodeReports();
   private HandoverRule handover =
-      new HandoverRule("a", SHARD, reports, -TimeUnit.HOURS.toNanos(1), 0);
+      new HandoverRule(
+          "a", SHARD, reports, () -> Set.copyOf(GATEWAYS), -TimeUnit.HOURS.toNanos(1), 0);
   private final Placement.Builder placement =
       Placement.newBuilder().addAllVoters(List.of("a", "b", "c")).setLeader("a");
   private long bytesASecond;
@@ -95,7 +99,7 @@ class HandoverRuleTest {
 
   @Test
   void leaderThatHasJustStartedGivesWayAtOnceToAPreferredOneThatKeepsUp() {
-    handover = new HandoverRule("a", SHARD, reports, 0, 0);
+    handover = new HandoverRule("a", SHARD, reports, () -> Set.copyOf(GATEWAYS), 0, 0);
     returnToBusyShard();
     report("b", FAST, LAST_INDEX - 1);
     assertThat(after(Duration.ofSeconds(1))).isEmpty();
@@ -148,6 +152,40 @@ class HandoverRuleTest {
     delays(FAST, FAST, FAST);
     placement.addAllTarget(List.of("c", "d", "e"));
     assertThat(after(Duration.ofMillis(100))).contains("c");
+  }
+
+  @Test
+  void oneGatewayThatOnlyTheLeaderHasGivenUpMovesNothing() {
+    delays(FAST, FAST, FAST);
+    amend("a", report -> report.addUnreachable("g1"));
+
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+  }
+
+  @Test
+  void norDoesALostSiteWhoseLinksTheOthersHaveYetToGiveUp() {
+    List<String> site = GATEWAYS.subList(0, 2);
+    delays(FAST, FAST, FAST);
+    amend("a", report -> report.addAllUnreachable(site));
+    amend("b", report -> report.addAllSuspected(site));
+    amend("c", report -> report.addSuspected("g1"));
+
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatAloneHasLostAThirdOfTheGatewaysGivesWayToOneThatHearsThem() {
+    delays(FAST, FAST, FAST);
+    amend("a", report -> report.addUnreachable("g1").addUnreachable("g2"));
+    amend("b", report -> report.addUnreachable("g1"));
+
+    assertThat(after(Duration.ofSeconds(2))).contains("c");
+  }
+
+  private void amend(String node, Consumer<NodeReport.Builder> change) {
+    NodeReport.Builder report = reports.of(node).toBuilder();
+    change.accept(report);
+    reports.put(node, report.build());
   }
 
   /** The first successor named in that time. */

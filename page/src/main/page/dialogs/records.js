@@ -62,6 +62,7 @@ export function records() {
           ${more > 0 ? html`<li class="hint">${more} more match.</li>` : nothing}
           ${found.length > 0 ? nothing : html`<li class="hint" role="status">${lookup.answer ? "No conversation matches." : lookup.problem || "Looking…"}</li>`}
         </ul>
+        <p class="hint">A conversation is missing here until one of its members has been online since the keeper was named.</p>
       `;
     },
   });

@@ -68,8 +68,8 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
             "swept/warrants",
             parts.steps,
             parts.store,
-            1,
-            new WarrantSweep(warrants, parts.conversations, parts.steps));
+            WarrantSweep.AT_ONCE,
+            new WarrantSweep(warrants, parts.conversations, parts.relay, parts.readiness, parts.steps));
     receiptSweep =
         new Sweep(
             "swept/receipts",

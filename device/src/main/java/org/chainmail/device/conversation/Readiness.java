@@ -113,6 +113,11 @@ public final class Readiness {
     awaitingOthersServed.add(then);
   }
 
+  /** Then new chores would keep a device from closing. */
+  public boolean awaitsOthersServed() {
+    return !awaitingOthersServed.isEmpty();
+  }
+
   /** Whether it has done so at any time since the device was opened. */
   public boolean hasCaughtUp() {
     return hasCaughtUp;

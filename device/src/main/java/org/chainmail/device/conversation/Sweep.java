@@ -27,6 +27,11 @@ public final class Sweep {
       return List.copyOf(store.conversations());
     }
 
+    /** Whether it went on before some work had ended, so that the next start must sweep again. */
+    default boolean isUnfinished() {
+      return false;
+    }
+
     /** Runs {@code then} once the conversation has been seen to, at once or in a later step. */
     void visit(ConversationId id, Runnable then);
   }
@@ -69,7 +74,7 @@ public final class Sweep {
             task.in(0);
           });
     }
-    if (underWay == 0 && !left.hasNext()) {
+    if (underWay == 0 && !left.hasNext() && !job.isUnfinished()) {
       store.putNote(note, Longs.toByteArray(sweeping));
     }
   }

@@ -137,6 +137,11 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     return liveness.roundTripMillis();
   }
 
+  /** Over how long the node's devices should spread what they all want to do at once. */
+  public long spreadMillis() {
+    return spares.spreadMillis();
+  }
+
   public Liveness liveness() {
     return liveness;
   }

@@ -166,9 +166,12 @@ final class SpareKeeper implements Spare.Events {
   /** All of a node's devices want the same at the same time, so each waits a random while. */
   private void improveAfter(long millis) {
     if (serving != null) {
-      long spread = Math.clamp(terms.getSpreadMs(), PROMPT_MILLIS, LONGEST_SPREAD_MILLIS);
-      timer.in(millis + steps.chance().nextLong(spread));
+      timer.in(millis + steps.chance().nextLong(spreadMillis()));
     }
+  }
+
+  long spreadMillis() {
+    return Math.clamp(terms.getSpreadMs(), PROMPT_MILLIS, LONGEST_SPREAD_MILLIS);
   }
 
   /** Nodes that have just taken a crowd over have less room than usual for handshakes. */

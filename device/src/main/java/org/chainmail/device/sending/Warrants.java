@@ -51,14 +51,18 @@ public record Warrants(
     @Nullable List<Certificate> of(Set<UserId> users);
   }
 
-  /** Whether this device could post one now. It costs a pass over the members. */
+  /**
+   * Whether this device could post one now, or once it has fetched the newest revocations. It costs
+   * a pass over the members.
+   */
   public boolean areDue(ConversationState state) {
     return state.isMember()
         && state.view().isTrusted()
         && !state.view().standing().isForked()
         && !nodes.isClosed(state.id().shard())
         && !state.isRestored()
-        && due(state, _ -> List.of()).flatMap(Supplier::get).isPresent();
+        && (due(state, _ -> List.of()).flatMap(Supplier::get).isPresent()
+            || (!revocations.isCurrent(clock.nowMillis()) && changeOfKeeper(state).isPresent()));
   }
 
   /** Whether a restored conversation needs a successor now, because its keeper has to change. */

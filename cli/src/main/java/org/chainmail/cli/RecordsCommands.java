@@ -85,7 +85,8 @@ final class RecordsCommands {
       if (!caughtUp) {
         tell(noAnswer() + " There may be more than this device has yet fetched.");
       }
-      tell("A conversation is missing here until one of its members has been online since the keeper was named.");
+      tell(
+          "A conversation is missing here until one of its members has been online since the keeper was named.");
       return isSure ? Exit.DONE : Exit.PENDING;
     }
   }

@@ -69,7 +69,8 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
             parts.steps,
             parts.store,
             WarrantSweep.AT_ONCE,
-            new WarrantSweep(warrants, parts.conversations, parts.relay, parts.readiness, parts.steps));
+            new WarrantSweep(
+                warrants, parts.conversations, parts.relay, parts.readiness, parts.steps));
     receiptSweep =
         new Sweep(
             "swept/receipts",

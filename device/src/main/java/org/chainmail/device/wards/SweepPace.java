@@ -2,7 +2,8 @@ package org.chainmail.device.wards;
 
 /**
  * Every device may be sweeping at once, so each rests for a multiple of the time that its last
- * change queued. The multiple grows with the crowd, which keeps the relay's queues short at any size.
+ * change queued. The multiple grows with the crowd, which keeps the relay's queues short at any
+ * size.
  *
  * @param spreadMillis the node's measure of its crowd
  */
@@ -18,6 +19,7 @@ record SweepPace(long spreadMillis, long roundTripMillis, int members) {
   long longestRestAfter(long tookMillis) {
     int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(members / 4);
     long queuedMillis = tookMillis - WORK_MILLIS - 2 * roundTripMillis - doublings * TURN_MILLIS;
-    return Math.clamp(queuedMillis * spreadMillis / SPREAD_MILLIS_A_MULTIPLE, 0, LONGEST_REST_MILLIS);
+    return Math.clamp(
+        queuedMillis * spreadMillis / SPREAD_MILLIS_A_MULTIPLE, 0, LONGEST_REST_MILLIS);
   }
 }

@@ -33,7 +33,9 @@ class SweepPaceTest {
       next.add(now + took + random.nextDouble(pace.longestRestAfter(took) + 1));
     }
 
-    assertThat(changes * SERVICE_MILLIS / RUN_MILLIS).as("share of the time busy").isGreaterThan(0.9);
+    assertThat(changes * SERVICE_MILLIS / RUN_MILLIS)
+        .as("share of the time busy")
+        .isGreaterThan(0.9);
     assertThat(queued / changes).as("mean wait in ms").isLessThan(400);
   }
 }

@@ -47,7 +47,9 @@ class QuietWardsTest extends DisasterWard {
     site.authority().recordDeparture(nurse.user());
     world.runFor(Duration.ofSeconds(30));
 
-    assertThat(sister.views()).hasSize(WARDS + 1).noneMatch(it -> it.access().isMember(nurse.user()));
+    assertThat(sister.views())
+        .hasSize(WARDS + 1)
+        .noneMatch(it -> it.access().isMember(nurse.user()));
   }
 
   @ParameterizedTest

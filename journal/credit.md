@@ -1,0 +1,51 @@
+# Credit in place of windows
+
+This is a design and its model. It is not built yet, and the list at the end says what is left.
+
+## The problem
+
+Each gateway loop keeps a `Window` for each shard and each of three lanes, and sizes it by how late its probes come back. That is 864 estimators for the hospital, and each sees only the sum of the path, the disk and every queue.
+So a slow disk looks like an overload, a takeover looks like a surge, and each got a rule of its own. With a site cut off at a million devices, sends stood for seconds at gateways while the sequencer's queue stayed under 10 ms.
+
+## Options
+
+`models/credit.py` runs one shard and 18 gateways. Each gateway gets an equal share of one budget, and spends it on sends first. The columns differ in the budget, and in when credit comes back.
+Each cell is the p99 of sends in ms: in all, and then only the part after they left their gateway. That part must stay under about a second, or devices repeat and the work grows with the backlog. Five seconds of twice the capacity cost 5 s whatever the rule.
+
+| | No limit | 512, back when written | 4,096, back when written | 1,024, back when taken |
+|---|---|---|---|---|
+| Calm | 14 / 14 | 14 / 14 | 14 / 14 | 14 / 14 |
+| Sites 30 ms apart | 65 / 65 | 1696 / 65 | 65 / 65 | 65 / 65 |
+| Commits take 250 ms | 254 / 254 | never / 254 | 254 / 254 | 254 / 254 |
+| An election of 300 ms | 342 / 151 | 289 / 25 | 342 / 151 | 296 / 60 |
+| Twice what the leader can do | 4964 / 4964 | 5097 / 25 | 4980 / 204 | 5008 / 60 |
+| The same, on a small machine | 4958 / 4958 | 5049 / 314 | 4999 / 2553 | 5034 / 639 |
+| Twice what the gateways can do | 4964 / 4964 | 4987 / 62 | 4990 / 510 | 5576 / 246 |
+| One gateway is slow | 14 / 14 | 14 / 14 | 14 / 14 | 14 / 14 |
+| A flood through one gateway | 4965 / 4965 | 24 / 15 | 21 / 21 | 15 / 15 |
+| 50,000 full syncs | 14 / 14, syncs 5013 | 14 / 14, syncs 5829 | 14 / 14, syncs 5013 | 14 / 14, syncs 5013 |
+
+**The first guess was wrong.** It was one fixed budget of unfinished work, with credit coming back once the gateway has written the pushes. No size suits. A small one throttles distant sites and slow disks, and a large one lets 2.5 s gather inside a small machine.
+The budget then has to cover the commit's time, which is unknown, and that is the very thing that `Window` estimates.
+
+**If credit comes back when the leader takes a request off its queue,** it need cover only the link. A slow disk then holds no credit, so nothing has to tell a slow disk from a full queue. Each stage judges only its own queue, which it can see:
+
+1. A gateway may have its share of 1,024 units that the leader has not taken. Syncs and files may use only half of that.
+2. The leader takes sends first, and takes nothing while commands that are committed wait to be applied.
+3. A gateway forwards nothing while its own oldest push has waited 40 ms.
+
+Equal shares did well enough in every case, so gateways need not report their backlogs, and the leader divides nothing.
+
+## What the model does not show
+
+- When gateways are the limit, rule 3 swings between stop and go, and the backlog clears 11% later. Forwarding a trickle while behind may mend that.
+- The slow gateway has no senders of its own. Under rule 3 they would starve, so its devices must leave or get that trickle.
+- The leader is one processor, so rule 2's wait for the applying thread is not modelled. Nor are repeats, races, a full network, or today's `Window`, whose cases are in `TurnstileTest`.
+
+## What is left
+
+1. Let a probe be echoed when it is taken, if its gateway is over half its share. The echo after the commit stays, since it tells a gateway which sends it may forget.
+2. Give the sequencer the age of the oldest command that is committed and not applied.
+3. Keep one count for each gateway and shard, and one queue for each loop and shard, in the order of sends, awaited reads, syncs and files.
+4. Delete `Window`, the slices after an election and `onTakeOver`. Then time `Shortage`, `StandingQueue`, `Haste` and `FilePace` each by itself, and keep only what gains.
+5. Hold it to `TurnstileTest`'s cases, `lab/capped`, `surge.json` and `rising-shift.json`.

@@ -22,7 +22,7 @@ class BrowserUpgradeTest extends BrowserTest {
 
   /** The browser's storage belongs to the page's address. No other test uses these ports. */
   @ParameterizedTest
-  @CsvSource({"0.3.0, 15480", "0.5.0, 12860"})
+  @CsvSource({"0.3.0, 15480", "0.5.0, 12860", "0.6.0, 17300"})
   void itUpdatesAndHasItsHistoryFileUnsentMessageAndDraft(String release, int firstPort)
       throws IOException {
     unpack("src/test/fixtures/browser/%s.zip".formatted(release));

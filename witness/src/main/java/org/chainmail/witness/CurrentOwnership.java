@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.chainmail.protocol.Level;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 
@@ -13,13 +12,11 @@ import org.chainmail.wire.directory.ListedWitness;
 final class CurrentOwnership implements Supplier<Ownership> {
   private static final String POSITION = "#";
 
-  private record Basis(List<ListedWitness> listed, Level level) {}
-
   private final WitnessConfig config;
   private final String certifiedName;
   private final DirectoryState directory;
   private final Supplier<Optional<List<ListedWitness>>> authoritysList;
-  private Optional<Basis> basis = Optional.empty();
+  private Optional<List<ListedWitness>> basis = Optional.empty();
   private Ownership current = Ownership.UNKNOWN;
 
   CurrentOwnership(
@@ -36,16 +33,16 @@ final class CurrentOwnership implements Supplier<Ownership> {
   @Override
   public synchronized Ownership get() {
     // A directory that is still arriving may not show the level yet.
-    Optional<Basis> now =
+    Optional<List<ListedWitness>> now =
         directory
             .head()
-            .flatMap(_ -> authoritysList.get())
-            .map(listed -> new Basis(listed, directory.level()));
+            .filter(_ -> directory.whyLevelIsTooLow().isEmpty())
+            .flatMap(_ -> authoritysList.get());
     if (now.isPresent() && !now.equals(basis)) {
       basis = now;
       current =
-          now.get().listed.stream().allMatch(ListedWitness::isNamed)
-              ? new Ownership(now.get().listed, certifiedName, now.get().level)
+          now.get().stream().allMatch(ListedWitness::isNamed)
+              ? new Ownership(now.get(), certifiedName)
               : byPosition(now.get());
     }
     return current;
@@ -57,15 +54,13 @@ final class CurrentOwnership implements Supplier<Ownership> {
   }
 
   /** Among addresses alone, only its own settings say which one a witness is. */
-  private Ownership byPosition(Basis unnamed) {
+  private Ownership byPosition(List<ListedWitness> unnamed) {
     List<HostAndPort> addresses =
-        config.witnesses().isEmpty()
-            ? List.of(unnamed.listed.getFirst().address())
-            : config.witnesses();
+        config.witnesses().isEmpty() ? List.of(unnamed.getFirst().address()) : config.witnesses();
     List<ListedWitness> numbered =
         IntStream.range(0, addresses.size())
             .mapToObj(at -> new ListedWitness(POSITION + at, addresses.get(at), ""))
             .toList();
-    return new Ownership(numbered, numbered.get(config.partition()).name(), unnamed.level);
+    return new Ownership(numbered, numbered.get(config.partition()).name());
   }
 }

@@ -40,7 +40,7 @@ final class Feeds {
   void follow(Ownership ownership) {
     List<ListedWitness> others =
         ownership.witnesses().stream()
-            .filter(it -> ownership.hasFeeds() && !it.name().equals(ownership.ownName()))
+            .filter(it -> !it.name().equals(ownership.ownName()))
             .toList();
     boolean renamed = !ownName.equals(ownership.ownName());
     Map<ListedWitness, FeedLink> gone =

@@ -7,13 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.chainmail.frames.Addresses;
-import org.chainmail.protocol.Level;
 import org.chainmail.wire.directory.ListedWitness;
 
-/** Which witnesses own which conversations, under one list and one feature level. Immutable. */
+/** Which witnesses own which conversations, under one list. Immutable. */
 public final class Ownership {
   /** Until the authority has been heard. */
-  static final Ownership UNKNOWN = new Ownership(List.of(), "", Level.ONE);
+  static final Ownership UNKNOWN = new Ownership(List.of(), "");
 
   /**
    * How some partitions are served.
@@ -30,20 +29,18 @@ public final class Ownership {
   private final List<ListedWitness> witnesses;
   private final String ownName;
   private final int position;
-  private final boolean fed;
   private final long fingerprint;
   private final List<List<Integer>> owners;
   private final Map<Way, Share> shares = new HashMap<>();
 
   /** Every witness must have a name. */
-  public Ownership(List<ListedWitness> witnesses, String ownName, Level level) {
+  public Ownership(List<ListedWitness> witnesses, String ownName) {
     this.witnesses = witnesses;
     this.ownName = ownName;
     position = Lists.transform(witnesses, ListedWitness::name).indexOf(ownName);
     fingerprint = Addresses.fingerprint(Lists.transform(witnesses, ListedWitness::address));
-    fed = level.isAtLeast(Level.TWO);
     owners =
-        fed && witnesses.size() > 1
+        witnesses.size() > 1
             ? Pairing.of(Lists.transform(witnesses, ListedWitness::zone))
             : IntStream.range(0, witnesses.size()).mapToObj(List::of).toList();
     for (int partition = 0; partition < owners.size(); partition++) {
@@ -84,14 +81,14 @@ public final class Ownership {
     return position >= 0;
   }
 
-  /** Whether witnesses copy from each other. */
-  boolean hasFeeds() {
-    return fed;
+  /** False until the authority has been heard. */
+  boolean isKnown() {
+    return !witnesses.isEmpty();
   }
 
-  /** If not, each witness is the only owner of one partition. */
+  /** If not, one witness owns everything. */
   boolean isPaired() {
-    return fed && witnesses.size() > 1;
+    return witnesses.size() > 1;
   }
 
   /** As devices are told. */

@@ -118,9 +118,7 @@ final class Standing {
   }
 
   boolean isCurrent(ConversationId conversation) {
-    return ownership.hasFeeds()
-        ? current.covers(conversation)
-        : ownership.owns(conversation.shard());
+    return current.covers(conversation);
   }
 
   /** Whether it holds all that the other owner had confirmed before that restore. */
@@ -168,7 +166,7 @@ final class Standing {
 
   /** If so, both owners of each other partition are up, and have had all that is held here. */
   boolean hasLongBeenLevel() {
-    return ownership.hasFeeds()
+    return ownership.isKnown()
         && whyNotReady.isEmpty()
         && nanoTime.getAsLong() - reportedAtNanos > KEPT_AFTER_HANDOVER.toNanos()
         && IntStream.range(0, Pairing.PARTITIONS)
@@ -188,7 +186,7 @@ final class Standing {
     heard.replaceAll((_, fed) -> fed.filter(owned::has));
     changedAtNanos = nanoTime.getAsLong();
     whyNotReady = Optional.of("the list of witnesses has just changed");
-    if (next.hasFeeds()) {
+    if (next.isKnown()) {
       store.useNewForms();
       handovers.follow(next, name -> handsOverAll(lastMarkOf(name)));
     }
@@ -211,7 +209,7 @@ final class Standing {
   Want wantFrom(Source source) {
     FeedMark last = lastMarkOf(source.certified);
     return Want.newBuilder()
-        .setOwned((ownership.hasFeeds() ? owned : Share.NONE).encode())
+        .setOwned(owned.encode())
         .setFilled(filled.encode())
         .setResumed(Share.decode(last.getFed()).filter(filled::has).encode())
         .setBookmark(last.getBookmark())
@@ -266,7 +264,7 @@ final class Standing {
 
   /** Call often. True if it wrote anything. */
   boolean review() {
-    cutOff = ownership.hasFeeds() && !ownership.witnesses().stream().allMatch(this::isInTouch);
+    cutOff = ownership.isKnown() && !ownership.witnesses().stream().allMatch(this::isInTouch);
     boolean wrote = (whyNotReady.isPresent() && catchUp()) || newlyFed;
     newlyFed = false;
     return handovers.takeUnsaved() || wrote;
@@ -274,9 +272,9 @@ final class Standing {
 
   /** True if it wrote anything. */
   private boolean catchUp() {
-    if (!ownership.hasFeeds()) {
+    if (!ownership.isKnown()) {
       ready = owned;
-      whyNotReady = ownership.isListed() ? Optional.empty() : Optional.of(WitnessService.UNLISTED);
+      whyNotReady = Optional.of(WitnessService.UNLISTED);
       return false;
     }
     Share before = filled;

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DiskFolder;
@@ -156,7 +155,7 @@ class ConversationStoreTest {
     run(
         store -> {
           Standing standing = new Standing(store, new DirectoryState(), "w1", () -> nanos[0]);
-          standing.follow(new Ownership(both, "w1", Level.TWO));
+          standing.follow(new Ownership(both, "w1"));
           standing.onFrame(standing.onOpen("w2", new UserId("w2")));
           standing.review();
           assertThat(standing.isCutOff()).isFalse();

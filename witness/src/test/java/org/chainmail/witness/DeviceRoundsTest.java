@@ -98,8 +98,7 @@ class DeviceRoundsTest {
         Stream.of(names)
             .map(it -> new ListedWitness(it, HostAndPort.fromParts(it, 1), ""))
             .toList(),
-        "w1",
-        Level.NEWEST);
+        "w1");
   }
 
   private List<EmbeddedChannel> connect(int from, int until) {

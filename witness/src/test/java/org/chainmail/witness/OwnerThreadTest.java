@@ -23,7 +23,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
-import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Statement;
@@ -60,7 +59,7 @@ class OwnerThreadTest {
     store = new ConversationStore(database, new DiskFolder(folder), 1 << 20, new Random(1));
     HostAndPort address = HostAndPort.fromParts("w1", 1);
     List<ListedWitness> alone = List.of(new ListedWitness("w1", address, ""));
-    Ownership ownership = new Ownership(alone, "w1", Level.NEWEST);
+    Ownership ownership = new Ownership(alone, "w1");
     WitnessService.Dialler nobody = (_, _) -> new CompletableFuture<>();
     WitnessService.Surroundings around =
         new WitnessService.Surroundings(

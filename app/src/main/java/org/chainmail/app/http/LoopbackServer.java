@@ -92,7 +92,6 @@ public final class LoopbackServer implements AutoCloseable {
     String method = exchange.getRequestMethod();
     String path = exchange.getRequestURI().getRawPath();
     String query = "?" + Objects.toString(exchange.getRequestURI().getRawQuery(), "");
-    // A page of release 0.4.0 asks elsewhere, and is shut out: it would not notice an upgrade.
     if (path.equals("/token-renewal")) {
       renewal.giveSealedToken(new Request(method, query, new byte[0]), reply);
     } else if (path.startsWith(API)) {

@@ -9,8 +9,6 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.witness.Answer;
-import org.chainmail.wire.witness.Bulletin;
-import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Inquiry;
 import org.chainmail.wire.witness.Report;
 
@@ -48,14 +46,11 @@ final class Inquiries {
   }
 
   private final Chains chains;
-  private final DossierAsks asks;
   private final Map<Integer, Open> open = new LinkedHashMap<>(0);
   private int lastNumber;
-  private boolean taken;
 
-  Inquiries(Chains chains, DossierAsks asks) {
+  Inquiries(Chains chains) {
     this.chains = chains;
-    this.asks = asks;
   }
 
   void add(
@@ -79,10 +74,6 @@ final class Inquiries {
     return open.isEmpty();
   }
 
-  void onBulletin(Bulletin bulletin) {
-    taken |= bulletin.getTakesInquiries();
-  }
-
   /** Returns false if some did not fit. An overdue report goes again, and either answer will do. */
   boolean fill(PostDraft draft, long nowMillis) {
     open.values().removeIf(it -> it.sent && it.report.isEmpty() && nowMillis >= it.overdueAtMillis);
@@ -104,10 +95,6 @@ final class Inquiries {
 
   private void send(int number, Open inquiry, PostDraft draft) {
     inquiry.report.ifPresent(draft::report);
-    if (!taken) { // The witness runs release 0.4.0.
-      asks.await(inquiry.conversation, inquiry.question, dossier -> onAsked(number, dossier));
-      return;
-    }
     Inquiry.Builder frame =
         Inquiry.newBuilder()
             .setNumber(number)
@@ -126,20 +113,11 @@ final class Inquiries {
     draft.inquire(frame.build());
   }
 
-  private void onAsked(int number, Dossier dossier) {
-    Answer answer =
-        dossier.getConversation().isEmpty()
-            ? Answer.getDefaultInstance()
-            : Answer.newBuilder().addDossiers(dossier).build();
-    take(number).ifPresent(inquiry -> inquiry.then.accept(answer));
-  }
-
   Optional<Open> take(int number) {
     return Optional.ofNullable(open.remove(number));
   }
 
   void onDisconnected() {
-    taken = false;
     List<Open> lost = List.copyOf(open.values());
     open.clear();
     lost.forEach(inquiry -> inquiry.then.accept(Answer.getDefaultInstance()));

@@ -113,7 +113,7 @@ public final class WitnessRounds
     this.confirmations = confirmations;
     reconciler = new Reconciler(chains, self.certificate().subject(), this, steps::chance);
     asks = new DossierAsks(chains);
-    inquiries = new Inquiries(chains, asks);
+    inquiries = new Inquiries(chains);
     connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
     pledges = new Pledges(steps, chains, this::postPledges);
     poster = steps.task(() -> guarded(this::post));
@@ -446,7 +446,6 @@ public final class WitnessRounds
     }
     reconciler.onBulletin(bulletin);
     bulletin.getDossiersList().forEach(this::onDossier);
-    inquiries.onBulletin(bulletin);
     witnesses.onWitnessKnows(bulletin.getWitnessList());
     bulletin
         .getAnswersList()

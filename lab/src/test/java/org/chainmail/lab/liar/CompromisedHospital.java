@@ -211,7 +211,7 @@ public final class CompromisedHospital implements AutoCloseable {
 
   /** Their numbers. The one that normally serves it comes first. */
   public List<Integer> ownersOf(ConversationId conversation) {
-    return new Ownership(listedWitnesses(), "", authority.directory().level())
+    return new Ownership(listedWitnesses(), "")
         .ownersOf(conversation.shard()).stream().map(listedWitnesses()::indexOf).toList();
   }
 

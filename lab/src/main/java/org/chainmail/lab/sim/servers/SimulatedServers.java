@@ -75,7 +75,7 @@ public record SimulatedServers(
 
   /** The one that normally serves it comes first. */
   public List<SimulatedWitness> ownersOf(ConversationId conversation) {
-    return new Ownership(authority.witnesses(), "", authority.directory().level())
+    return new Ownership(authority.witnesses(), "")
         .ownersOf(conversation.shard()).stream()
             .flatMap(owner -> witnesses.stream().filter(it -> it.listing().equals(owner)))
             .toList();

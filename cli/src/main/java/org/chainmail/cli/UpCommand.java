@@ -15,6 +15,7 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.Addresses;
+import org.chainmail.protocol.Level;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,6 +83,11 @@ final class UpCommand extends Action {
     List<Server> down = own.stream().filter(server -> !server.isUp()).toList();
     if (!down.isEmpty()) {
       tell("Starting " + Joiner.on(", ").join(down) + "...");
+    }
+    if (cluster.risesWith(own)) {
+      tell(
+          "The cluster rises to feature %s. Devices from before 0.6.0 must be updated."
+              .formatted(Level.FLOOR));
     }
     try {
       cluster.start(own);

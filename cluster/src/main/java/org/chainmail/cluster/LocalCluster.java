@@ -205,10 +205,8 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void start(List<Server> some) {
     some.forEach(Server::requireFreePorts);
-    boolean mayBeTooLow = LevelFloor.mayBeUnmet(some);
-    boolean rises =
-        mayBeTooLow && some.containsAll(servers) && some.stream().noneMatch(Server::isUp);
-    if (mayBeTooLow && !rises) {
+    boolean rises = risesWith(some);
+    if (Collections.disjoint(some, authorities()) && LevelFloor.mayBeUnmet(some)) {
       requireLevelFloor();
     }
     some.forEach(Server::start);
@@ -216,6 +214,13 @@ public final class LocalCluster implements AutoCloseable {
       LevelFloor.rise(this, START_LIMIT);
     }
     some.forEach(server -> server.awaitListening(START_LIMIT));
+  }
+
+  /** Whether starting these servers would bring a cluster of an earlier release up to the floor. */
+  public boolean risesWith(List<Server> some) {
+    return some.containsAll(servers)
+        && some.stream().noneMatch(Server::isUp)
+        && LevelFloor.mayBeUnmet(authorities());
   }
 
   /** Creates the shards, once in the folder's life: empty disks later on must not start afresh. */

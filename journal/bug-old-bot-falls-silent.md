@@ -20,5 +20,5 @@ A node counts each dial by a program that is below the level, and names its user
 
 ## A test of what is left
 
-`known-issues/old-bot-falls-silent.py` starts the real `pipe` of 0.4.0 after the rise. It prints nothing for a minute, and without the rise it prints the message. A `read --follow` that is started then does print the node's reason, once, after 15 s.
+A script, since removed with the support for 0.4.0, starts the real `pipe` of 0.4.0 after the rise. It prints nothing for a minute, and without the rise it prints the message. A `read --follow` that is started then does print the node's reason, once, after 15 s.
 0.4.0 was read again for a way from the servers' side. Its `pipe` ends only for a revocation, a full disk or a fault of its own, and none of those is true.

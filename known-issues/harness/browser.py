@@ -5,7 +5,7 @@ from harness import *
 
 
 def link_for(user):
-    return re.search(r"http://\S+#join=[\w-]+", cm("authority", "invite", user, "--qr").text)[0]
+    return re.search(r"http://\S+#join=[\w-]+", cm("authority", "invite", user, "--same-person", "--qr").text)[0]
 
 
 def through(port):

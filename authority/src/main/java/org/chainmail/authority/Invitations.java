@@ -170,18 +170,27 @@ final class Invitations {
           .ifPresent(invite -> unused.remove(invite.getUser(), invite));
     }
     for (String user : change.getUninvitedList()) {
-      cancelledBeforeOffset.put(user, offsetAfter);
-      unused.removeAll(user);
+      cancelAllOf(user, offsetAfter);
       if (change.getListingsCount() == 0) {
         accounts.remove(user);
       }
     }
-    change.getAccountsList().forEach(it -> accounts.put(it.getUser(), it));
+    for (Account account : change.getAccountsList()) {
+      // One that was left over would let its holder in after the provider has shut them out.
+      if (accounts.put(account.getUser(), account) == null) {
+        cancelAllOf(account.getUser(), offsetAfter);
+      }
+    }
     for (Invite invited : change.getInvitedList()) {
       issued.put(Protos.hash(invited.getId()), invited);
       unused.put(invited.getUser(), invited);
       recordedFromOffset = Math.min(recordedFromOffset, offsetAfter);
     }
+  }
+
+  private void cancelAllOf(String user, long beforeOffset) {
+    cancelledBeforeOffset.put(user, beforeOffset);
+    unused.removeAll(user);
   }
 
   /** Zero for a sign-in. */

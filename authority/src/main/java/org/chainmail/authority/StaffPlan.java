@@ -50,6 +50,7 @@ public record StaffPlan(
    * @param kept those who stay although the list lacks them, beside services and the keeper
    * @param possibleNamesakes those who are not to be invited again
    * @param givesFirstNumbers whether a known login that has no staff number takes the list's
+   * @param invitations how long they last. Empty if nobody is to be invited
    */
   public static StaffPlan of(
       List<PersonRecord> directory,
@@ -57,7 +58,7 @@ public record StaffPlan(
       Set<UserId> kept,
       Set<UserId> possibleNamesakes,
       boolean givesFirstNumbers,
-      Duration invitations)
+      Optional<Duration> invitations)
       throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));
@@ -74,7 +75,7 @@ public record StaffPlan(
       PersonRecord before =
           Objects.requireNonNullElse(
               unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
-      Set<Change> changes = changes(before, person);
+      Set<Change> changes = changes(before, person, invitations.isPresent());
       Order.Builder order = person.toOrder();
       boolean mayBeNamesake = possibleNamesakes.contains(person.user());
       if (mayBeNamesake || (!givesFirstNumbers && changes.contains(Change.NUMBERED))) {
@@ -89,7 +90,7 @@ public record StaffPlan(
       }
       if (!Collections.disjoint(
           changes, Set.of(Change.JOINS, Change.RETURNS, Change.INVITED_AGAIN))) {
-        order.setInvitationMs(invitations.toMillis());
+        invitations.map(Duration::toMillis).ifPresent(order::setInvitationMs);
       }
       if (!changes.isEmpty()) {
         steps.add(new Step(changes, before, order.build()));
@@ -113,7 +114,7 @@ public record StaffPlan(
         && !person.getKeeper();
   }
 
-  private static Set<Change> changes(PersonRecord before, StaffList.Person now) {
+  private static Set<Change> changes(PersonRecord before, StaffList.Person now, boolean invites) {
     if (before.getUser().isEmpty()) {
       return Set.of(Change.JOINS);
     }
@@ -133,7 +134,7 @@ public record StaffPlan(
         before.getInvitationsExpireMsCount() > 0 && Names.samePerson(name, before.getName());
     if (before.getLeft()) {
       changes.add(Change.RETURNS);
-    } else if (usableDevices(before) == 0 && !invited) {
+    } else if (invites && usableDevices(before) == 0 && !invited) {
       changes.add(Change.INVITED_AGAIN);
     }
     return changes;

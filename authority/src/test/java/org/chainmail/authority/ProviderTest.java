@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.directory.ProviderSignIns;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ProviderSignIn;
@@ -214,6 +215,22 @@ class ProviderTest {
     assertThatThrownBy(this::signIn).hasMessageContaining("another account");
     assertThatThrownBy(() -> restartWith("replaces = ['%s']".formatted(issuer)))
         .hasMessageContaining("must not list the issuer");
+  }
+
+  @Test
+  void aFirstSignInCancelsTheInvitationsThatWereNotNeeded() throws Exception {
+    Invitation unused = hospital.invite(ADA);
+    claims.put("email_verified", true);
+
+    hospital.redeem(Invitation.parse(signIn().getInvitation()), Hospital.Keys.fresh());
+    hospital.restart();
+
+    assertThatThrownBy(() -> hospital.redeem(unused, Hospital.Keys.fresh()))
+        .hasMessageContaining("cancelled");
+    Invitation askedForSince = hospital.invite(ADA);
+    signIn();
+    assertThat(hospital.redeem(askedForSince, Hospital.Keys.fresh()).certificate().subject().name())
+        .isEqualTo(ADA);
   }
 
   private String signInAndMove() throws Exception {

@@ -301,7 +301,12 @@ class SalvageTest {
     StaffList list = StaffList.read(file, SheetFormat.USUAL, null, null);
     StaffPlan sync =
         StaffPlan.of(
-            hospital.operator().people(), list, Set.of(BEN), Set.of(), true, Duration.ofDays(1));
+            hospital.operator().people(),
+            list,
+            Set.of(BEN),
+            Set.of(),
+            true,
+            Optional.of(Duration.ofDays(1)));
     hospital.operator().draft(sync.steps().stream().map(StaffPlan.Step::order).toList()).apply();
 
     handBack(current);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.wire.authority.PersonRecord;
@@ -110,7 +111,9 @@ class StaffListTest {
             .toList();
 
     assertThatThrownBy(
-            () -> StaffPlan.of(staff, list, Set.of(), Set.of(), true, Duration.ofDays(1)))
+            () ->
+                StaffPlan.of(
+                    staff, list, Set.of(), Set.of(), true, Optional.of(Duration.ofDays(1))))
         .hasMessageContainingAll(": 2\n", "line 2: b is named only", "line 2: c is named only");
   }
 
@@ -131,7 +134,7 @@ class StaffListTest {
 
     assertThat(people(list)).containsExactly("ada: Ada", "cy: Cy", "di: Di");
     assertThat(
-            StaffPlan.of(staff, list, Set.of(), Set.of(), true, Duration.ofDays(1))
+            StaffPlan.of(staff, list, Set.of(), Set.of(), true, Optional.of(Duration.ofDays(1)))
                 .count(StaffPlan.Change.LEAVES))
         .isOne();
   }

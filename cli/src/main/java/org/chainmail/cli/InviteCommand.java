@@ -153,18 +153,9 @@ final class InviteCommand extends AuthorityAction {
   private void requireNoNamesake(AuthorityClient authority, UserId login, boolean hasNumber)
       throws IOException {
     PersonRecord known = authority.person(login).orElse(null);
-    if (known == null || !Namesakes.couldTake(known, hasNumber)) {
-      return;
-    }
-    if (confirmsAChangeTo(known)) {
-      return;
-    }
-    if (!name.isBlank() || number != null || service) {
+    if (known != null && Namesakes.couldTake(known, hasNumber) && !confirmsAChangeTo(known)) {
       throw Namesakes.refusal(known);
     }
-    tell(
-        "This is for a further device of \"%s\", who has the login %s, and reads their conversations. Give it to nobody else."
-            .formatted(known.getName(), login));
   }
 
   /**

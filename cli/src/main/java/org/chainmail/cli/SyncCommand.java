@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import org.chainmail.authority.StaffPlan.Change;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class SyncCommand extends AuthorityAction {
   int run(AuthorityClient authority) throws IOException {
     StaffList list = options.read(staff, this::tell);
     List<PersonRecord> directory = authority.people();
+    SiteSettings site = authority.site();
     StaffPlan plan =
         StaffPlan.of(
             directory,
@@ -65,7 +68,8 @@ final class SyncCommand extends AuthorityAction {
             kept,
             options.possibleNamesakes(list, directory),
             options.samePerson,
-            options.lifetime());
+            // An invitation would let in someone whom the provider has since disabled.
+            site.getProvider() ? Optional.empty() : Optional.of(options.lifetime()));
     tellWhoStaysThoughGone(directory, list);
     InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
     if (!plan.unnumbered().isEmpty()) {
@@ -101,7 +105,10 @@ final class SyncCommand extends AuthorityAction {
     if (options.file == null && orders.stream().anyMatch(Order::hasInvitationMs)) {
       throw new CommandFailure("Nothing was changed. Say where the invitations go, with --out.");
     }
-    int invited = options.apply(draft, authority.site().getPage()).size();
+    int invited = options.apply(draft, site.getPage()).size();
+    if (site.getProvider() && plan.count(Change.JOINS) + plan.count(Change.RETURNS) > 0) {
+      tell("Nobody needs an invitation, since staff sign in with the hospital's provider.");
+    }
     tell(
         invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
     return Exit.DONE;

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
+import org.chainmail.authority.BrowserConfig;
+import org.chainmail.authority.provider.ProviderConfig;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
@@ -145,8 +149,8 @@ class ListSlipsTest extends OperatorTest {
         .contains("--same-person");
     assertThat(operate(Exit.ERROR, "invite", "jsmith", "--staff-number", "2", option))
         .contains("--same-person");
-    operate(Exit.DONE, "invite", "jsmith", option);
-    assertThat(told).contains("further device of \"John Smith\"");
+    operate(Exit.ERROR, "invite", "jsmith", option);
+    operate(Exit.DONE, "invite", "jsmith", option, "--same-person");
   }
 
   @ParameterizedTest
@@ -214,12 +218,14 @@ class ListSlipsTest extends OperatorTest {
   }
 
   @Test
-  void aLoginAloneAsksForItsOwnersFurtherDeviceAndSaysWhose() throws IOException {
+  void aKnownLoginAloneIsRefusedUntilTheOperatorSaysThatItIsItsOwners() throws IOException {
     operate(Exit.DONE, "invite", "jsmith", "--name", "John Smith");
 
-    operate(Exit.DONE, "invite", "jsmith");
+    assertThat(operate(Exit.ERROR, "invite", "jsmith")).contains("John Smith", "--same-person");
+    assertThat(operate(Exit.ERROR, "invite", "JSmith")).contains("John Smith");
 
-    assertThat(told).contains("further device of \"John Smith\"");
+    assertThat(enrol(operate(Exit.DONE, "invite", "jsmith", "--same-person")).subject().name())
+        .isEqualTo("jsmith");
   }
 
   /** Nor can an authority of 0.5.0 say whether a login has had a device. */
@@ -348,5 +354,40 @@ class ListSlipsTest extends OperatorTest {
 
   private String save(String text, Charset encoding) throws IOException {
     return Files.writeString(Files.createTempFile(root, "", ".csv"), text, encoding).toString();
+  }
+
+  @Test
+  void whereStaffSignInASyncMakesNoInvitationThatWouldGoRoundTheProvider() throws IOException {
+    ProviderConfig provider =
+        new ProviderConfig(
+            URI.create("https://never-asked.invalid"),
+            "c",
+            Optional.empty(),
+            "sub",
+            List.of(),
+            List.of());
+    browsers =
+        new BrowserConfig(
+            browsers.tls(),
+            browsers.page(),
+            browsers.pagePort(),
+            browsers.via(),
+            Optional.of(provider),
+            browsers.sharedPcs(),
+            browsers.stay(),
+            browsers.push(),
+            browsers.paging());
+    stop();
+    start();
+    String list = staffList(HEADINGS, "ada,Ada Abel,1");
+
+    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--out", path("sent.csv")))
+        .startsWith("joins");
+
+    assertThat(Files.readAllLines(root.resolve("sent.csv"))).as("only the headings").hasSize(1);
+    assertThat(operate(Exit.DONE, "list", "--invitations")).doesNotContain("ada");
+    assertThat(operate(Exit.DONE, "sync", list, "--apply")).isEmpty();
+    operate(Exit.DONE, "sync", staffList(HEADINGS, "ada,Ada Abel,1", "ben,Ben Ray,2"), "--apply");
+    assertThat(operate(Exit.DONE, "list")).contains("Ada Abel", "Ben Ray");
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
+import org.chainmail.authority.BrowserConfig;
 import org.chainmail.client.AccountKey;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
@@ -31,6 +32,7 @@ abstract class OperatorTest {
   @TempDir Path root;
   Authority authority;
   AuthorityServer server;
+  BrowserConfig browsers = BrowserConfig.DEFAULT;
 
   /** What the last command wrote to standard error. */
   String told = "";
@@ -48,7 +50,9 @@ abstract class OperatorTest {
             root.resolve("ca").resolve(Authority.KEY_FILE),
             AccountKey.ofThisAccount());
     List<HostAndPort> relays = List.of(HostAndPort.fromParts("relay.example", 7400));
-    server = AuthorityServer.start(authority, AuthorityConfig.local(relays, List.of()));
+    server =
+        AuthorityServer.start(
+            authority, new AuthorityConfig("127.0.0.1", 0, List.of(), relays, List.of(), browsers));
   }
 
   @AfterEach

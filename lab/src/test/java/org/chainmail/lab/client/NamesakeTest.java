@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ class NamesakeTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "the newcomer's invitation")
   void norIfTheOperatorGivesNoName() throws IOException {
     UserId colleague = hospital.enrol("asmith").signer().certificate().subject();
 

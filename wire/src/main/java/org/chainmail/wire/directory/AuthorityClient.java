@@ -149,13 +149,10 @@ public final class AuthorityClient implements AutoCloseable {
     return new Identity(new Signer(certificate, key), anchor.copy(), tls);
   }
 
-  /**
-   * With a name it is for a newcomer, and so refused for a login that anyone has had. Without, it
-   * is for whoever has the login.
-   */
+  /** For a newcomer, and so refused for a login that anyone has had. */
   public Invitation invite(UserId user, String displayName, Duration lifetime) throws IOException {
     PersonRecord known = person(user).orElse(null);
-    if (known != null && !displayName.isBlank() && Namesakes.couldTake(known, false)) {
+    if (known != null && Namesakes.couldTake(known, false)) {
       throw Namesakes.refusal(known);
     }
     return inviteOwner(user, displayName, lifetime);

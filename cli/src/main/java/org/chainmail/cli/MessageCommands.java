@@ -72,7 +72,8 @@ final class MessageCommands {
       Messages.saveFile(this, device, message, file);
       Messages.cautionsAbout(this, device, message).forEach(this::tell);
       print("Wrote " + file + ".", new JsonObject().put("file", file));
-      return conclude(conversation, Exit.DONE);
+      Conversation holder = device.conversation(message.conversation());
+      return Successors.conclude(this, Successors.onFrom(device, holder), Exit.DONE);
     }
   }
 

@@ -15,6 +15,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
@@ -134,10 +135,19 @@ final class Messages {
       throws IOException, InterruptedException, ExecutionException {
     Conversation conversation = device.conversation(message.conversation());
     // A withdrawal may lie anywhere after it, and the file needs the relay in any case.
-    var _ = Successors.fetchedOnFrom(action, device, conversation);
+    if (!device.heads().checkWard(conversation.id(), action.patience).get()) {
+      throw new CommandFailure(action.noAnswer() + " Nothing was written.");
+    }
     Optional<Content> shown = completed(device, message).content();
     if (shown.filter(Content::isWithdrawn).isPresent()) {
       throw new CommandFailure("#" + message.index() + " was withdrawn, so nothing was written.");
+    }
+    Summary newest = Successors.onFrom(device, conversation).getLast().summary().get();
+    if (newest.status().missing().isPresent() || newest.shown() < newest.head().index()) {
+      throw new CommandFailure(
+          Math.max(Exit.PENDING, Exit.of(newest.status())),
+          "#%d may have been withdrawn, since later messages have not reached this device. Nothing was written."
+              .formatted(message.index()));
     }
     Attachment file =
         shown

@@ -41,8 +41,8 @@ class OutdatedIT {
             new LyingRelay(authority.newIdentity(Role.RELAY, "n1"), authority.directory(), 1);
         Ward ward = new Ward(folder)) {
       int port = relay.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      DeviceFolder.create(ward.home("ada"), enrol("ada", authority, port));
-      enrol("ben", authority, port);
+      DeviceFolder.create(ward.home("ada"), enrol("ada", authority, port, List.of()));
+      enrol("ben", authority, port, List.of());
       authority.signHead();
       String chat = ward.create("ada", "Bed 4", "ben");
       ward.as("ada", "send", chat, "give 10 mg").succeeds();
@@ -63,7 +63,8 @@ class OutdatedIT {
     }
   }
 
-  private static Credentials enrol(String user, Authority authority, int relayPort)
+  static Credentials enrol(
+      String user, Authority authority, int relayPort, List<HostAndPort> witnesses)
       throws IOException {
     byte[] secret = Hash.digest(user.getBytes(StandardCharsets.UTF_8)).bytes();
     SigningKey key = new SigningKey(Ed25519.portable(), secret);
@@ -76,6 +77,6 @@ class OutdatedIT {
         wrapping,
         authority.anchor(),
         List.of(HostAndPort.fromParts("127.0.0.1", relayPort)),
-        List.of());
+        witnesses);
   }
 }

@@ -136,7 +136,10 @@ public final class ConversationCore {
         parts.conversations,
         chunks(),
         reading(id),
-        this::catchUp,
+        checked ->
+            catchUp(
+                checked.after(
+                    _ -> steps.task(() -> WardCheck.runBriefly(id, parts, checked)).in(0))),
         fromMillis,
         untilMillis);
   }

@@ -33,7 +33,6 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.NotFound;
-import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
@@ -78,7 +77,7 @@ public final class Extraction implements Parts {
   private final DatedRange range;
   private CorrectedMessages corrected = new CorrectedMessages(false);
   private final ConversationReading reading;
-  private final Consumer<Callback<Summary>> catchUp;
+  private final Consumer<Callback<Boolean>> check;
   private long first = -1;
   private long last = -1;
   private long lastLocked = -1;
@@ -95,20 +94,20 @@ public final class Extraction implements Parts {
     void run() throws IOException;
   }
 
-  /** {@code catchUp} brings this part and every later one up to date. */
+  /** {@code check} brings the ward up to date, and holds it against the witness. */
   public Extraction(
       Signer signer,
       ActiveConversations conversations,
       Chunks chunks,
       ConversationReading reading,
-      Consumer<Callback<Summary>> catchUp,
+      Consumer<Callback<Boolean>> check,
       long fromMillis,
       long untilMillis) {
     this.signer = signer;
     this.conversations = conversations;
     this.chunks = chunks;
     this.reading = reading;
-    this.catchUp = catchUp;
+    this.check = check;
     id = chunks.id();
     steps = chunks.steps();
     requests = chunks.requests();
@@ -134,14 +133,7 @@ public final class Extraction implements Parts {
   }
 
   private void start() {
-    catchUp.accept(result.after(_ -> later(this::askWitness)));
-  }
-
-  private void askWitness() {
-    Countdown.forEach(
-        active().state.parts().line(id),
-        (part, done) -> conversations.get(part).askWitness(done),
-        () -> later(this::findRange));
+    check.accept(result.after(_ -> later(this::findRange)));
   }
 
   private void findRange() {

@@ -2,6 +2,7 @@ package org.chainmail.device.conversation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
@@ -37,6 +38,13 @@ public final class Readiness {
   private final List<Runnable> awaitingOthersServed = new ArrayList<>(0);
   private final List<Runnable> awaitingLiveShards = new ArrayList<>(0);
   private long connectedAtMillis;
+
+  /** How many shards there were when all were last asked for their lists. */
+  private int shardsAsked;
+
+  /** The same, for the last lists that have been taken in. */
+  private int shardsListed;
+
   private boolean catchingUp;
   private boolean hasCaughtUp;
   private boolean owesListeners;
@@ -85,6 +93,19 @@ public final class Readiness {
   public void whenCaughtUp(Runnable then) {
     conversations.stream().forEach(each -> each.gap.tryAfresh());
     awaitingCatchUp.add(then);
+  }
+
+  /** Once it has caught up by lists from after the newest shard was added. Gives their number. */
+  void whenListedSinceGrowth(IntConsumer then) {
+    if (hasCaughtUp && shardsListed == nodes.shards()) {
+      then.accept(shardsListed);
+      return;
+    }
+    if (shardsAsked != nodes.shards() && relay.isOnline()) {
+      shardsAsked = nodes.shards();
+      sync.onResync(List.of());
+    }
+    whenCaughtUp(() -> whenListedSinceGrowth(then));
   }
 
   /** For what must not wait for a shard that is down. */
@@ -154,6 +175,7 @@ public final class Readiness {
     catchingUp = true;
     owesListeners = true;
     connectedAtMillis = steps.nowMillis();
+    shardsAsked = nodes.shards();
     release(awaitingCluster);
   }
 
@@ -177,6 +199,7 @@ public final class Readiness {
       }
       catchingUp = false;
       hasCaughtUp = true;
+      shardsListed = shardsAsked;
       release(awaitingCatchUp);
     }
     if (!awaitingLiveShards.isEmpty() && (hasCaughtUp || areLiveShardsCaughtUp())) {

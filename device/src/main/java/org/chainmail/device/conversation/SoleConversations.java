@@ -2,11 +2,13 @@ package org.chainmail.device.conversation;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds or founds a user's one conversation with a colleague or a role. Rival foundings meet in one
- * shard, which takes the first and names it to the others.
+ * shard, which takes the first and names it to the others. When the cluster grows they meet in
+ * another, so the old one takes no more, and a founder first has every shard's list again.
  */
 public record SoleConversations(
     Steps steps,
@@ -45,23 +48,28 @@ public record SoleConversations(
       String otherwise) {}
 
   public void open(Wanted wanted, Callback<ConversationId> result) {
-    if (readiness.hasCaughtUp() || wanted.known.get().isPresent()) {
-      openNow(wanted, result);
-    } else if (wanted.other.isRole()) {
-      // A second conversation with a role calls as well as the first, and a call cannot wait.
-      readiness.whenLiveShardsAreCaughtUp(() -> openNow(wanted, result));
-    } else {
-      // It may lie in any shard, if it is older than the last that were added.
-      readiness.whenCaughtUp(() -> openNow(wanted, result));
-    }
+    open(wanted, result, 1);
   }
 
-  private void openNow(Wanted wanted, Callback<ConversationId> result) {
-    wanted
-        .known
-        .get()
-        .ifPresentOrElse(
-            result::accept, () -> new Attempt(this, wanted, result, 1).found(Optional.empty()));
+  private void open(Wanted wanted, Callback<ConversationId> result, int attempt) {
+    IntConsumer amongShards =
+        shards ->
+            wanted
+                .known
+                .get()
+                .ifPresentOrElse(
+                    result::accept,
+                    () ->
+                        new Attempt(this, wanted, result, attempt, shards).found(Optional.empty()));
+    if (wanted.known.get().isPresent() || (wanted.other.isRole() && readiness.hasCaughtUp())) {
+      amongShards.accept(0);
+    } else if (wanted.other.isRole()) {
+      // A second conversation with a role calls as well as the first, and a call cannot wait.
+      readiness.whenLiveShardsAreCaughtUp(() -> amongShards.accept(0));
+    } else {
+      // It may lie in any shard, if it is older than the last that were added.
+      readiness.whenListedSinceGrowth(amongShards);
+    }
   }
 
   private static final class Attempt implements SendWatcher {
@@ -69,17 +77,24 @@ public record SoleConversations(
     private final Wanted wanted;
     private final Callback<ConversationId> result;
     private final int number;
+    private final int shards;
     private @Nullable ConversationId founded;
 
-    Attempt(SoleConversations all, Wanted wanted, Callback<ConversationId> result, int number) {
+    Attempt(
+        SoleConversations all,
+        Wanted wanted,
+        Callback<ConversationId> result,
+        int number,
+        int shards) {
       this.all = all;
       this.wanted = wanted;
       this.result = result;
       this.number = number;
+      this.shards = shards;
     }
 
     void found(Optional<ConversationId> replaces) {
-      SoleFoundings.Claim claim = new SoleFoundings.Claim(wanted.other, replaces);
+      SoleFoundings.Claim claim = new SoleFoundings.Claim(wanted.other, replaces, shards);
       wanted.draft.accept(result.after(draft -> all.founder.foundSole(draft, claim, this)));
     }
 
@@ -102,6 +117,12 @@ public record SoleConversations(
       Optional<ConversationId> rival =
           Optional.ofNullable(outcome instanceof Outcome.Refused ? founded : null)
               .flatMap(id -> SoleFoundings.rivalOf(id, all.store));
+      boolean isOutgrown =
+          rival.isEmpty() && outcome.equals(new Outcome.Refused(Refusal.STARTED_TWICE));
+      if (isOutgrown && number < MOST_FOUNDINGS) {
+        all.open(wanted, result, number + 1);
+        return;
+      }
       if (rival.isEmpty()) {
         SendWatcher.untilSaved(wanted.otherwise, result).onSettled(outcome);
         return;
@@ -120,7 +141,7 @@ public record SoleConversations(
       if (known.isPresent()) {
         result.accept(known.get());
       } else if (number < MOST_FOUNDINGS) {
-        new Attempt(all, wanted, result, number + 1).found(Optional.of(rival));
+        new Attempt(all, wanted, result, number + 1, shards).found(Optional.of(rival));
       } else {
         result.fail(wanted.otherwise + ", because the relay keeps naming another conversation");
       }

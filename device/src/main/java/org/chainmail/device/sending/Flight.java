@@ -188,10 +188,19 @@ final class Flight {
     return rejectedAs == Failure.Reason.FROZEN;
   }
 
-  /** Whether it is a sole founding, and the relay has named one that came first. */
+  /**
+   * Whether it is a sole founding, and the relay has named one that came first, or has added shards
+   * in which one may have. This device must have heard of those before it can look there.
+   */
   boolean cameSecond() {
-    return rejectedAs == Failure.Reason.FOUNDED_ALREADY
-        && SoleFoundings.rivalOf(state.id(), state.store()).isPresent();
+    return switch (rejectedAs) {
+      case FOUNDED_ALREADY -> SoleFoundings.rivalOf(state.id(), state.store()).isPresent();
+      case OUTGROWN ->
+          SoleFoundings.onTheWire(state.id(), state.store())
+              .filter(sole -> !state.relay().lacksShard(sole.getShards()))
+              .isPresent();
+      default -> false;
+    };
   }
 
   boolean lacksItsFile() {

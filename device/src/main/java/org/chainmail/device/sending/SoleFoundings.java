@@ -18,8 +18,9 @@ public final class SoleFoundings {
    *
    * @param other a colleague or a role
    * @param replaces the one that the two had, which can no longer serve
+   * @param shards how many there were when none listed a rival, or 0 if it is to land regardless
    */
-  public record Claim(UserId other, Optional<ConversationId> replaces) {}
+  public record Claim(UserId other, Optional<ConversationId> replaces, int shards) {}
 
   private SoleFoundings() {}
 
@@ -29,6 +30,7 @@ public final class SoleFoundings {
         new Encoder()
             .name(claim.other.name())
             .optional(claim.replaces, ConversationId::write)
+            .u32(claim.shards)
             .toBytes());
   }
 
@@ -38,7 +40,7 @@ public final class SoleFoundings {
         in -> {
           Append.Sole.Builder sole = Append.Sole.newBuilder().setOther(UserId.read(in).name());
           in.optional(ConversationId::read).map(Protos::bytes).ifPresent(sole::setReplaces);
-          return sole.build();
+          return sole.setShards(in.hasMore() ? in.u32() : 0).build();
         });
   }
 

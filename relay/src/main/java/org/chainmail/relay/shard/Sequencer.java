@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.consensus.machine.Replica;
@@ -73,6 +74,7 @@ final class Sequencer {
 
   private record Work(long bytes, long queuedNanos, Runnable run) {}
 
+  private final IntSupplier shards;
   private final ChainStore store;
   private final Supplier<Level> activeLevel;
   private final Replica replica;
@@ -111,7 +113,7 @@ final class Sequencer {
 
   Sequencer(
       int shard,
-      int shards,
+      IntSupplier shards,
       long term,
       ChainStore store,
       Supplier<Level> activeLevel,
@@ -127,7 +129,8 @@ final class Sequencer {
     this.store = store;
     this.activeLevel = activeLevel;
     tickedNanos = scheduler.nanoTime();
-    pace = new Pace(shards, tickedNanos);
+    pace = new Pace(shards.getAsInt(), tickedNanos);
+    this.shards = shards;
     this.scheduler = scheduler;
     this.replica = replica;
     this.term = term;
@@ -357,6 +360,8 @@ final class Sequencer {
     } else if (rival.isPresent()) {
       Failure late = Failures.of(Failure.Reason.FOUNDED_ALREADY, "they have a conversation");
       run.reject(late.toBuilder().setFirst(Protos.bytes(rival.get())).build());
+    } else if (SoleClaims.isOutgrown(run.frame(), shards.getAsInt())) {
+      run.reject(Failures.of(Failure.Reason.OUTGROWN, "its rivals now meet in another shard"));
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
       run.reject(RequestRefused.noSuchConversation().failure());
     } else if (isAboveLevel(run)) {

@@ -404,7 +404,7 @@ final class Shard implements ShardMachine {
     Sequencer sequencer =
         new Sequencer(
             number,
-            services.cluster().shardCount(),
+            services.cluster()::shardCount,
             term,
             store,
             services.directory()::level,

@@ -35,6 +35,12 @@ public final class SoleClaims {
         .filter(held -> !Arrays.equals(held, run.getSole().getReplaces().toByteArray()));
   }
 
+  /** Whether its shard was chosen before the cluster grew, so that a rival may be in another. */
+  public static boolean isOutgrown(Append run, int shards) {
+    int assumed = run.getSole().getShards();
+    return assumed > 0 && assumed < shards;
+  }
+
   private static Optional<byte[]> keyOf(Append run, Entry first) {
     if (!run.hasSole() || first.header().kind() != Kind.FOUND) {
       return Optional.empty();

@@ -88,7 +88,7 @@ class DraftsTest implements Replica {
     sequencer =
         new Sequencer(
             0,
-            1,
+            () -> 1,
             1,
             store,
             () -> Level.ONE,

@@ -146,7 +146,7 @@ class SequencerTest {
       sequencer =
           new Sequencer(
               0,
-              1,
+              () -> 1,
               1,
               store,
               () -> Level.NEWEST,

@@ -36,7 +36,7 @@ let lacksSpareKey;
 async function lookForSpareKey() {
   lacksSpareKey = false;
   const own = await device.devices();
-  lacksSpareKey = isNewDevice(own) && !own.devices.some(({ spareKey }) => spareKey);
+  lacksSpareKey = isNewDevice(own) && !own.devices.some(({ spareKey, exposed }) => spareKey && !exposed);
   if (!lacksSpareKey && !own.problem) localStorage.setItem(SUGGESTED, "yes");
   redraw();
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -36,6 +37,7 @@ import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
 
 /**
  * Reads one conversation, under the rules of {@link DeviceCore}. As a {@link MessageSource} it
@@ -272,6 +274,11 @@ public final class ConversationHistory implements MessageSource {
   @Override
   public List<Unsent> unsent() {
     return new ConversationCore(id, parts).unsent();
+  }
+
+  @Override
+  public Set<UserId> services() {
+    return parts.serviceAccounts.all();
   }
 
   @Override

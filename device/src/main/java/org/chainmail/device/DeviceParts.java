@@ -34,6 +34,7 @@ import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.directory.RootPin;
+import org.chainmail.device.directory.ServiceAccounts;
 import org.chainmail.device.directory.SuccessionWatch;
 import org.chainmail.device.heads.FollowedRoles;
 import org.chainmail.device.heads.HeadChecks;
@@ -52,6 +53,7 @@ import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
 import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.sending.Warrants;
+import org.chainmail.device.spare.RetiredKeyNotice;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
@@ -83,6 +85,7 @@ final class DeviceParts {
   final NewDevices newDevices;
   final DirectoryLookups directory;
   final KnownDecrees decrees;
+  final ServiceAccounts serviceAccounts;
   final RevocationWatch revocationWatch;
   final ActiveConversations conversations;
   final HeadFindings findings;
@@ -124,8 +127,10 @@ final class DeviceParts {
     succession = new SuccessionWatch(setup.trust().keys(), store, news::onSuccession);
     newDevices = new NewDevices(self, store, steps, listeners);
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, news::onDecrees);
+    serviceAccounts = new ServiceAccounts(setup.trust(), steps, store, news::onServices);
     directory =
-        new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
+        new DirectoryLookups(
+            steps, requests, setup.trust(), revocations, newDevices, decrees, serviceAccounts);
     Supplier<LostRevocations> lostRevocations =
         Suppliers.memoize(() -> new LostRevocations(steps, decrees, this::askAuthority));
     wardParts = new WardParts(decrees, store);
@@ -197,7 +202,8 @@ final class DeviceParts {
             newDevices,
             revocations,
             decrees,
-            this::askAuthority);
+            this::askAuthority,
+            new RetiredKeyNotice(user(), steps, store, listeners, directory, revocations));
     ConversationState.Shared shared =
         new ConversationState.Shared(
             self,

@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Notice;
+import org.chainmail.device.spare.RetiredKeyNotice;
 import org.chainmail.protocol.evidence.Evidence;
 
 /** Passes a change in what the device may believe to the parts that it concerns. */
@@ -32,7 +33,7 @@ final class TrustNews {
     if (parts.spareKeys.hasListedAny()) {
       parts.listeners.notice(
           new Notice(
-              "spare-keys-retired",
+              RetiredKeyNotice.ID,
               Notice.Kind.SPARE_KEY,
               SPARE_KEYS_RETIRED,
               parts.steps.wallMillis()));
@@ -48,6 +49,10 @@ final class TrustNews {
     parts.conversations.reviewAll();
     parts.listeners.tell(DeviceListener::onRolesChanged);
     parts.background.sweep();
+  }
+
+  void onServices() {
+    parts.listeners.tell(DeviceListener::onPeopleChanged);
   }
 
   void onClockChecked() {

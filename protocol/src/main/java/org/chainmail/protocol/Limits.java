@@ -36,4 +36,7 @@ public final class Limits {
   public static final int HURRIED_MEMBERS = 64;
 
   private Limits() {}
+
+  /** Devices know of this many service accounts. Any more owe acknowledgements, as people do. */
+  public static final int LISTED_SERVICES = 1024;
 }

@@ -44,6 +44,13 @@ public record Listing(
         in.raw(Ed25519.SIGNATURE_BYTES));
   }
 
+  /** Tells one list of them from another. */
+  public static long digestOf(List<Listing> listings) {
+    return Hash.digest(new Encoder().list(listings, (it, out) -> out.raw(it.encode())).toBytes())
+            .a()
+        >>> 2;
+  }
+
   public boolean left() {
     return standing == Standing.LEFT;
   }

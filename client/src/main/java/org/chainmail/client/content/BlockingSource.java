@@ -2,6 +2,7 @@ package org.chainmail.client.content;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.chainmail.client.Conversation;
@@ -11,6 +12,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /** Reads for another thread than the device's, by waiting for each page. */
 final class BlockingSource implements MessageSource {
@@ -68,6 +70,12 @@ final class BlockingSource implements MessageSource {
   @Override
   public List<Unsent> unsent() {
     return Pages.await(conversation.unsent());
+  }
+
+  @Override
+  public Set<UserId> services() {
+    return Pages.await(
+        device.thread().call(core -> core.conversation(conversation.id()).history().services()));
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class Annotations {
   private long knownToSuccessor = Long.MAX_VALUE;
   private Optional<Duty> duty = Optional.empty();
   private List<SendId> backupsUnsent = List.of();
+  private Set<UserId> services = Set.of();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
@@ -193,6 +194,17 @@ public final class Annotations {
     this.oldThrough = oldThrough;
   }
 
+  public synchronized boolean mayHoldCall() {
+    return !mayBeUrgent.isEmpty();
+  }
+
+  /** The hospital's service accounts. True if that is news. */
+  public synchronized boolean setServices(Set<UserId> services) {
+    boolean isNews = !this.services.equals(services);
+    this.services = services;
+    return isNews;
+  }
+
   /**
    * On the device of a role's backup, the sends that have not landed. A call that this device has
    * passed on to its own user calls them, even while the relay takes no remark to that effect.
@@ -276,14 +288,18 @@ public final class Annotations {
   }
 
   private CallState callOnEach(Message message) {
+    List<Tenure> all =
+        duty.isPresent()
+            ? Tenure.all(Maps.filterValues(later.present(members), Access.Member::admin), List.of())
+            : later.continuing(Tenure.all(members, changes.tailMap(message.index()).values()));
+    // Nobody can phone a program. One is awaited only where no person could answer.
+    List<Tenure> people = all.stream().filter(it -> !services.contains(it.user())).toList();
+    boolean reachesPeople = people.stream().anyMatch(it -> !it.user().equals(message.author()));
     Acknowledgements answers =
         Acknowledgements.of(
             message,
             answersTo(message),
-            duty.isPresent()
-                ? Tenure.all(
-                    Maps.filterValues(later.present(members), Access.Member::admin), List.of())
-                : later.continuing(Tenure.all(members, changes.tailMap(message.index()).values())),
+            reachesPeople ? people : all,
             message.index() > oldThrough,
             answer -> later.positionOf(Place.of(answer)));
     return callByName(answers);

@@ -85,6 +85,13 @@ final class Annotator {
     return from;
   }
 
+  /** They matter only once there is a call, which spares most readings the question. */
+  void takeServices() {
+    if (annotations.mayHoldCall()) {
+      revision += annotations.setServices(source.services()) ? 1 : 0;
+    }
+  }
+
   /** Takes in what is new, or starts again if what was read may now read differently. */
   void advance(Summary summary) {
     if (parts.refresh(summary) || through < 0 || through + 1 < summary.oldest()) {

@@ -343,6 +343,7 @@ public class ConversationReading {
   }
 
   private Annotations annotations(Summary summary, long nowMillis) {
+    annotator.takeServices();
     annotator
         .annotations()
         .setLaterParts(

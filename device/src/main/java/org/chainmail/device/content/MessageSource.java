@@ -2,6 +2,7 @@ package org.chainmail.device.content;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
@@ -38,6 +39,9 @@ public interface MessageSource {
 
   /** What this device has written, in any part, that is not on the chain. */
   List<Unsent> unsent();
+
+  /** The hospital's service accounts, as last heard. */
+  Set<UserId> services();
 
   ReadMark readMark();
 

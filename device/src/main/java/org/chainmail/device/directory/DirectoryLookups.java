@@ -34,6 +34,8 @@ import org.chainmail.wire.relay.RelayFrame;
 public final class DirectoryLookups {
   private static final int USERS_IN_A_PAGE = 1024;
 
+  private static final long SERVICES_FRESH_MILLIS = 10_000;
+
   /** Even if each has as many devices as anyone may. */
   private static final int SURELY_FITTING_USERS = 128;
 
@@ -43,6 +45,7 @@ public final class DirectoryLookups {
   private final Revocations revocations;
   private final NewDevices newDevices;
   private final KnownDecrees decrees;
+  private final ServiceAccounts accounts;
 
   /** Those who were last found to be on the staff, without a device. */
   private final Set<UserId> awaited = new HashSet<>(0);
@@ -53,6 +56,7 @@ public final class DirectoryLookups {
   private Consumer<UserId> onRevoked = _ -> {};
   private Optional<UserId> keeperWithDevice = Optional.empty();
   private long revocationsSeen;
+  private long askedAtMillis;
 
   public DirectoryLookups(
       Steps steps,
@@ -60,7 +64,9 @@ public final class DirectoryLookups {
       Trust trust,
       Revocations revocations,
       NewDevices newDevices,
-      KnownDecrees decrees) {
+      KnownDecrees decrees,
+      ServiceAccounts accounts) {
+    this.accounts = accounts;
     this.decrees = decrees;
     this.steps = steps;
     this.requests = requests;
@@ -97,8 +103,16 @@ public final class DirectoryLookups {
     return Collections.unmodifiableCollection(services.values());
   }
 
-  void onRevoked(Consumer<UserId> listener) {
-    onRevoked = listener;
+  /** Any lookup brings the list of services up to date, and nothing else tells of a change. */
+  public void refreshServices() {
+    if (steps.nowMillis() - askedAtMillis > SERVICES_FRESH_MILLIS) {
+      lookUp(Set.of(), _ -> {});
+    }
+  }
+
+  /** Adds a listener, which hears whose each revocation is. */
+  public void onRevoked(Consumer<UserId> listener) {
+    onRevoked = onRevoked.andThen(listener);
   }
 
   public void onConnected(UserId self, Consumer<List<Certificate>> onOwnDevices) {
@@ -177,7 +191,9 @@ public final class DirectoryLookups {
         Lookup.newBuilder()
             .setRevocationsFrom(from)
             .setTakesArchives(revocations.takesArchives())
+            .setServices(accounts.digest())
             .setDecrees(withDecrees);
+    askedAtMillis = steps.nowMillis();
     users.forEach(user -> lookup.addUsers(user.name()));
     return requests.ask(
         Requests.NO_SHARD,
@@ -202,6 +218,9 @@ public final class DirectoryLookups {
     }
     decrees.missIn(directory, users, withDecrees);
     decrees.learn(directory);
+    if (directory.hasServices()) {
+      accounts.learn(directory.getServices().getListingsList());
+    }
     List<Certificate> devices =
         certified(directory).stream().filter(device -> users.contains(device.subject())).toList();
     if (keeper().filter(users::contains).isPresent()) {

@@ -257,7 +257,7 @@ public final class Revocations {
   }
 
   /** All but the first so many that the device learned. */
-  List<Revocation> since(long count) {
+  public List<Revocation> since(long count) {
     return List.copyOf(learned.subList((int) count, learned.size()));
   }
 

@@ -54,6 +54,7 @@ public final class SpareKeys {
   private final Revocations revocations;
   private final AuthorityAsker authority;
   private final Replacement replacement;
+  private final RetiredKeyNotice retired;
   private final Sweep sweep;
   private List<Certificate> listed = List.of();
   private @Nullable HeadKeeper headKeeper;
@@ -70,7 +71,9 @@ public final class SpareKeys {
       NewDevices newDevices,
       Revocations revocations,
       KnownDecrees decrees,
-      AuthorityAsker authority) {
+      AuthorityAsker authority,
+      RetiredKeyNotice retired) {
+    this.retired = retired;
     this.signer = signer;
     this.trust = trust;
     this.store = store;
@@ -167,6 +170,12 @@ public final class SpareKeys {
   public void start() {
     listed = store.note(NOTE, in -> in.list(Certificate::read)).orElse(List.of());
     replacement.resume(() -> {});
+    directory.onRevoked(
+        user -> {
+          if (user.equals(signer.certificate().subject()) && !listed.isEmpty()) {
+            refresh();
+          }
+        });
   }
 
   /** Once the device has caught up, and whenever there is news from the authority. */
@@ -179,7 +188,13 @@ public final class SpareKeys {
   /** With all of the user's devices. Most users have no spare key, and then nothing is made. */
   public void onListed(List<Certificate> devices) {
     List<Certificate> spareKeys = devices.stream().filter(Certificate::isSpareKey).toList();
-    if (!spareKeys.equals(listed) && signer.certificate().signIn().isEmpty()) {
+    boolean isOwnDevice = signer.certificate().signIn().isEmpty();
+    if (isOwnDevice && spareKeys.isEmpty()) {
+      retired.onNoneListed();
+    } else if (isOwnDevice && !listed.containsAll(spareKeys)) {
+      retired.onNewKeyListed();
+    }
+    if (!spareKeys.equals(listed) && isOwnDevice) {
       listed = spareKeys;
       store.putNote(NOTE, new Encoder().list(listed, Certificate::write).toBytes());
       readiness.whenCaughtUp(this::sweep);

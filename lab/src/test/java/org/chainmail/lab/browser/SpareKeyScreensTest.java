@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import org.chainmail.client.crypto.RecoveryPhrase;
+import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
 
 class SpareKeyScreensTest extends WardTest {
@@ -49,6 +50,40 @@ class SpareKeyScreensTest extends WardTest {
 
     assertThat(phone.find("dialog .problem")).containsText("it opened none");
     phone.screenshot("phrase-opens-nothing");
+  }
+
+  @Test
+  void aNewPhoneAsksForANewPhraseUntilTheRetiredOneHasBeenReplaced() throws IOException {
+    nadia.device().addSpareKey(RecoveryPhrase.generate(new SecureRandom()).key(), "old", "").join();
+    revoke(nadia);
+    Clinician found = enrol(nadia.device().user().name(), "Nadia Karim");
+    Tab phone = browse(found);
+
+    assertThat(phone.find(".banner.caution")).containsText("make a new one");
+    phone.screenshot("phrase-retired");
+    phone.press("Show", phone.find(".banner.caution"));
+    phone.press("Replace my spare key");
+    phone.press("Make a recovery phrase");
+    phone.press("I have written them down");
+
+    assertThat(phone.find("dialog")).containsText("Your phrase is now a spare key");
+    assertThat(phone.find(".banner.caution")).hasCount(0);
+  }
+
+  @Test
+  void soDoesADeviceThatIsRunningWhenAnotherIsRevoked() throws IOException {
+    Clinician lost = enrol(nadia.device().user().name(), "Nadia Karim");
+    lost.device().addSpareKey(RecoveryPhrase.generate(new SecureRandom()).key(), "old", "").join();
+
+    revoke(lost);
+
+    assertThat(tab.find(".banners")).containsText("make a new one");
+  }
+
+  private void revoke(Clinician lost) throws IOException {
+    try (AuthorityClient authority = once(Hospital.class, Hospital::new).authority()) {
+      authority.revoke(lost.device().user(), lost.device().certificate().id());
+    }
   }
 
   private void beginPhrase(String invitation) {

@@ -283,6 +283,9 @@ public final class DirectoryState {
     if (request.getDecrees()) {
       reply.mergeFrom(decrees.general());
     }
+    if (request.hasServices()) {
+      staff.servicesUnless(request.getServices()).ifPresent(reply::setServices);
+    }
     long bytes = reply.build().getSerializedSize();
     for (String user : request.getUsersList()) {
       Directory found =

@@ -8,8 +8,10 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
@@ -17,11 +19,13 @@ import java.util.stream.Stream;
 import org.chainmail.frames.Folding;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Card;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Search;
 
 /**
@@ -61,11 +65,21 @@ public final class Staff {
     }
   }
 
+  private record ServiceList(long digest, Directory.Services whole) {
+    static ServiceList of(List<Listing> listings) {
+      Directory.Services.Builder whole = Directory.Services.newBuilder();
+      listings.forEach(it -> whole.addListings(ByteString.copyFrom(it.encode())));
+      return new ServiceList(Listing.digestOf(listings), whole.build());
+    }
+  }
+
   /** The search text is folded, with a space before each word. */
   private record Indexed(Member member, String nameKey, String searchText) {}
 
   private final ConcurrentNavigableMap<String, Indexed> byLogin = new ConcurrentSkipListMap<>();
   private final Multiset<String> nameKeys = ConcurrentHashMultiset.create();
+  private final Map<String, Listing> services = new TreeMap<>();
+  private volatile ServiceList serviceList = ServiceList.of(List.of());
 
   public Optional<Member> find(String login) {
     return Optional.ofNullable(byLogin.get(login)).map(Indexed::member);
@@ -74,6 +88,11 @@ public final class Staff {
   /** In the order of their logins. */
   public Iterable<Member> after(String login) {
     return Iterables.transform(byLogin.tailMap(login, false).values(), Indexed::member);
+  }
+
+  /** Empty if the digest is that of the present list. */
+  Optional<Directory.Services> servicesUnless(long digest) {
+    return Optional.of(serviceList).filter(it -> it.digest != digest).map(ServiceList::whole);
   }
 
   Card card(Member member) {
@@ -140,6 +159,14 @@ public final class Staff {
             listing.left() ? known.isService : listing.isService(),
             known.devices,
             encoded));
+    Listing before = services.remove(known.user.name());
+    if (listing.isService()) {
+      services.put(known.user.name(), listing);
+    }
+    if (before != null || listing.isService()) {
+      serviceList =
+          ServiceList.of(services.values().stream().limit(Limits.LISTED_SERVICES).toList());
+    }
   }
 
   /** For a directory from before listings. */

@@ -34,6 +34,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Legacy;
 import org.chainmail.protocol.Level;
+import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
@@ -371,6 +372,12 @@ public final class SimulatedAuthority {
 
   private ByteString revocationOf(Certificate device) {
     return Protos.bytes(Revocation.issue(device.id(), device.subject(), key).encode());
+  }
+
+  public void markService(UserId user, boolean isService) {
+    Listing.Standing standing = isService ? Listing.Standing.SERVICE : Listing.Standing.STAFF;
+    Listing listing = Listing.issue(user, user.name(), "", standing, changes.size(), key);
+    publish(DirectoryChange.newBuilder().addListings(Protos.bytes(listing.encode())));
   }
 
   /** The user has left the hospital. Their devices are to be revoked too. */

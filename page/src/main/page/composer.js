@@ -75,7 +75,7 @@ export class Composer {
   /** @param {Draft} draft */
   turnTo(draft) {
     const { sent, aside } = draft.writing;
-    if (sent || aside) draft.change({ sent: undefined, problem: undefined, aside: undefined });
+    if (sent || aside) draft.change({ sent: undefined, problem: undefined, aside: undefined, cutShort: undefined });
     if (isCorrection(draft)) this.#correction = draft;
     else [this.#message, this.#correction] = [draft, undefined];
     redraw();

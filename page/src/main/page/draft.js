@@ -6,6 +6,7 @@ import { newId } from "./ids.js";
 import { hasUnstoredFiles, isBeingStored, pick, storeFiles, unpick } from "./picked-files.js";
 import { explain } from "./problems.js";
 import { isAtLevelTwo, redraw, state } from "./state.js";
+import { forgetUnstored, noteUnstored, unstored } from "./unstored.js";
 import { newestPart } from "./wards.js";
 
 const FILE_BYTES = 25 * 1024 * 1024;
@@ -30,6 +31,7 @@ const SLOW_MS = 200;
  * @property {boolean} [dropsFile] Whether a correction withdraws the original's file.
  * @property {boolean} [aside] Whether the user turned from it, so that only they bring it back.
  * @property {boolean} [sent] Whether Send has been pressed.
+ * @property {boolean} [cutShort] Whether the page closed before it was stored, so that this is only what had been kept before.
  * @property {string} [problem] Why the device did not take it.
  */
 
@@ -132,7 +134,8 @@ export class Draft {
 
   /** Whether anything of the user's own is in it. */
   get matters() {
-    const { sent, original, patient, urgent, strict, cites } = this.writing;
+    const { sent, original, patient, urgent, strict, cites, cutShort } = this.writing;
+    if (cutShort) return true;
     if (isBlank(this.writing)) return !original && Boolean(patient || urgent || strict || cites?.patient);
     return sent === true || !correctsNothing(this.writing);
   }
@@ -184,12 +187,24 @@ export class Draft {
     }, SLOW_MS);
     redraw();
     const { writing } = this;
+    noteUnstored({ key: this.key, conversation: to, id: writing.id, urgent: writing.urgent });
     await inTurn(() => this.#deliver(writing, to, seen));
     clearTimeout(slowness);
     this.delivery = undefined;
     this.save();
     redraw();
     if (this.writing.problem) onUnsent(to, this.doubtful);
+  }
+
+  /** For one on which Send was pressed in a page that has closed. The device says whether it took it. @param {import("./unstored.js").Unstored} send */
+  async takeUp({ id, urgent }) {
+    const cutShort = this.writing.id !== id || this.writing.cutShort;
+    this.writing = { ...this.writing, id, urgent, sent: true, cutShort };
+    drafts.set(this.key, this);
+    [this.delivery, this.doubtful] = ["quick", true];
+    await inTurn(() => this.saveNow());
+    this.delivery = undefined;
+    redraw();
   }
 
   /** A save that fails is made again later. */
@@ -200,13 +215,15 @@ export class Draft {
   async saveNow() {
     const contents = this.#toKeep();
     if (contents === this.#kept && !this.doubtful) return;
-    const { id, files } = this.writing;
+    const { writing } = this;
+    const { id, files } = writing;
     const change = await api
       .conversation(this.conversation)
       .keepDraft({ draft: this.key, id, contents, files })
       .catch(() => undefined);
     if (!change) return;
     noteOwn(change);
+    if (writing === this.writing) forgetUnstored(this.key);
     this.#kept = change.kept ? contents : "";
     if (contents && !change.kept && this.writing.id === id) this.writing = blank();
     if (this.doubtful && this.writing.problem) onUnsent(newestPart(this.conversation), false);
@@ -256,6 +273,7 @@ export class Draft {
         ...seen,
       });
       noteOwn(change);
+      forgetUnstored(this.key);
       [this.writing, this.#kept] = [blank(), ""];
       this.doubtful = false;
       drafts.delete(this.key);
@@ -316,6 +334,11 @@ export const loadDrafts = () =>
     for (const { key, lackingFiles } of isFirst ? all : []) dropLacking(drafts.get(key), lackingFiles);
     saveDrafts();
   });
+
+/** Once the page knows its user. */
+export function takeUpUnstored() {
+  for (const send of unstored()) void (drafts.get(send.key) ?? new Draft(send.conversation, send.key)).takeUp(send);
+}
 
 /** @param {Draft | undefined} draft @param {string[]} lacking */
 function dropLacking(draft, lacking) {

@@ -1,6 +1,6 @@
 import { ApiError, device, updates } from "../api.js";
 import { closeDialog } from "../dialogs/dialog.js";
-import { followDrafts, loadDrafts, saveDrafts, whenUnsent } from "../draft.js";
+import { followDrafts, loadDrafts, saveDrafts, takeUpUnstored, whenUnsent } from "../draft.js";
 import { host, useHost } from "../host.js";
 import { makeRoomForKeyboard } from "../keyboard.js";
 import { render } from "../lit.js";
@@ -26,6 +26,8 @@ const CLOCK_MS = 5000;
 const CLOCK_JUMP_MS = 60_000;
 const LOAD_MS = 100;
 
+let isFirstUpdate = true;
+
 /** @param {Update} update */
 function apply(update) {
   const { me, online, whyOffline = "", trouble, clockError, notices, unlisted } = update;
@@ -49,6 +51,8 @@ function apply(update) {
     offDuty: update.offDuty,
     link: "up",
   });
+  if (isFirstUpdate) takeUpUnstored();
+  isFirstUpdate = false;
   const summaries = [...update.conversations, ...update.listed];
   for (const summary of summaries) {
     const before = state.conversations.get(summary.id);

@@ -4,7 +4,8 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import * as api from "../api.js";
 import { patientTag } from "../dialogs/patient.js";
-import { Draft, draftsIn, inheritedFile, patientOf, pickAll } from "../draft.js";
+import { Draft, draftsIn, inheritedFile, isBlank, patientOf, pickAll } from "../draft.js";
+import { host } from "../host.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing, repeat } from "../lit.js";
 import { storeFiles } from "../picked-files.js";
@@ -197,20 +198,30 @@ const contentsOf = ({ writing }) => ({
 });
 
 /** @param {Draft} draft */
-const delivering = (draft) => unsaved("pending", contentsOf(draft), html`${icon("clock")} Sending…`);
+const delivering = (draft) => unsaved("pending", contentsOf(draft), html`${icon("clock")} Not stored yet. Keep this page open.`);
+
+/** @param {Draft} draft @param {string} problem */
+const verdict = ({ doubtful }, problem) =>
+  doubtful
+    ? html`<b>Not confirmed.</b> ${problem} It may still arrive, so do not write it anew. Sending it again cannot post it twice.`
+    : html`<b>Not sent.</b> ${problem}`;
+
+/** A shared PC forgets what it has sent when its page closes. @param {Draft} draft */
+const verdictOnRemnant = ({ doubtful, writing }) => html`
+  ${doubtful || host.isShared?.() ? html`<b>Not sent, unless it is above.</b>` : html`<b>Not sent.</b>`}
+  The page closed before your message was stored,
+  ${isBlank(writing) ? "so write it again." : "so this may not be all that you wrote."}
+`;
 
 /** @param {OpenConversation} open @param {Draft} draft */
 function failed(open, draft) {
-  const { problem = "The page closed before it could go.", cites } = draft.writing;
+  const { problem = "The page closed before it could go.", cites, cutShort } = draft.writing;
   const corrected = cites?.kind === "correction" ? cites : undefined;
-  const verdict = draft.doubtful
-    ? html`<b>Not confirmed.</b> ${problem} It may still arrive, so do not write it anew. Sending it again cannot post it twice.`
-    : html`<b>Not sent.</b> ${problem}`;
   return unsaved(
     "refused",
     contentsOf(draft),
-    html`<span role="alert">${verdict}</span>
-      ${open.canWrite ? choice("Send again", () => draft.send(open.id, open.testify())) : nothing}
+    html`<span role="alert">${cutShort ? verdictOnRemnant(draft) : verdict(draft, problem)}</span>
+      ${open.canWrite && !cutShort ? choice("Send again", () => draft.send(open.id, open.testify())) : nothing}
       ${open.canWrite && !draft.doubtful ? choice("Edit", () => open.composer.edit(draft, corrected)) : nothing}
       ${draft.doubtful ? nothing : choice("Discard", () => draft.discard())}`,
   );

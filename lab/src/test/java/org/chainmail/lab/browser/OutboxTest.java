@@ -11,6 +11,7 @@ import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.assertj.core.api.Assertions;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
@@ -155,6 +156,49 @@ class OutboxTest extends WardTest {
 
     assertThat(tab.saved("That is all")).isVisible();
     assertThat(tab.texts()).hasText(new String[] {"give 5 mg", "That is all"});
+  }
+
+  @Test
+  void oneThatAReloadTakesBeforeItIsStoredIsCalledNotSent() {
+    Page page = tab.open("Triage").page();
+    page.waitForResponse("**/draft", () -> tab.composer().fill("give 5"));
+    page.evaluate("() => { window.fetch = () => new Promise(() => {}); }");
+    page.onDialog(Dialog::accept);
+    tab.send("give 50 mg");
+    assertThat(tab.find(".unsaved")).isVisible();
+    String shown = tab.find(".unsaved").innerText() + tab.line("Triage").innerText();
+
+    page.reload();
+
+    assertThat(tab.line("Triage")).containsText("Not sent");
+    Assertions.assertThat(shown).contains("Not stored yet").doesNotContain("Sending");
+    tab.open("Triage");
+    assertThat(tab.message("give 5")).containsText("may not be all that you wrote");
+    assertThat(tab.button("Send again")).hasCount(0);
+    tab.screenshot("lost-in-a-reload");
+    page.reload();
+    tab.press("Edit");
+    assertThat(tab.composer()).hasValue("give 5");
+    tab.send("give 50 mg");
+    assertThat(tab.saved("give 50 mg")).isVisible();
+    page.reload();
+    assertThat(tab.saved("give 50 mg")).isVisible();
+    assertThat(tab.find(".unsaved")).hasCount(0);
+  }
+
+  @Test
+  void oneThatWasStoredJustBeforeAReloadIsNotCalledNotSent() {
+    Page page = tab.open("Triage").page();
+    page.route("**/send", Route::fetch);
+    page.onDialog(Dialog::accept);
+    tab.send("give 50 mg");
+    assertThat(tab.saved("give 50 mg")).isVisible();
+
+    page.reload();
+
+    assertThat(tab.saved("give 50 mg")).isVisible();
+    assertThat(tab.find(".unsaved")).hasCount(0);
+    assertThat(tab.line("Triage")).not().containsText("Not sent");
   }
 
   @Test

@@ -113,7 +113,7 @@ export function alertAbout(summary, before) {
     notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
   } else if (summary.mentions > (before?.mentions ?? 0) && !state.offDuty) {
     notify(summary, "You were mentioned", "mention");
-    state.announcement = `You were mentioned in ${summary.title}.`;
+    state.announcement = `You were mentioned in ${summary.name}.`;
   } else if (
     summary.unread > 0 &&
     !summary.quiet &&
@@ -132,7 +132,7 @@ export function alertAboutUnsent(id, doubtful = false) {
   if (!summary) return;
   const fate = doubtful ? "may not have been sent" : "was not sent";
   notify(summary, `Your message ${fate}`, "unsent");
-  state.announcement = `Your message in ${summary.title} ${fate}.`;
+  state.announcement = `Your message in ${summary.name} ${fate}.`;
 }
 
 /** The tags of all notifications that would still be true. */

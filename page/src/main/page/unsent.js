@@ -1,6 +1,6 @@
 // What the list and the banners say of what I have written and not got saved.
 
-import { draftsIn } from "./draft.js";
+import { draftsIn, isSamePatient, patientOf } from "./draft.js";
 
 /** Those on which Send was pressed, and that the device has not said it took. @param {string} id */
 const untakenIn = (id) => draftsIn(id).filter(({ writing, delivery }) => writing.sent && !delivery);
@@ -18,12 +18,16 @@ export const unsentIn = ({ id, refused }) => refused + failedIn(id).length;
 export const hasUrgentUnsent = ({ id, urgentUnsent }) =>
   urgentUnsent > 0 || failedIn(id).some(({ writing }) => writing.urgent);
 
-/** @param {import("./draft.js").Writing} writing */
-export const previewOf = ({ text, files, original, patient }) =>
-  text.trim() || (files[0] ?? original?.file)?.name || patient?.name || "";
+/** Led by its patient, unless that is the conversation's. @param {import("./draft.js").Writing} writing @param {Patient} [ofConversation] */
+export function previewOf(writing, ofConversation) {
+  const { text, files, original } = writing;
+  const patient = patientOf(writing, ofConversation);
+  const lead = patient && !isSamePatient(patient, ofConversation) ? `[Patient: ${patient.name}, ${patient.number}] ` : "";
+  return (lead + (text.trim() || (files[0] ?? original?.file)?.name || "")).trim() || (writing.patient?.name ?? "");
+}
 
-/** @param {string} id */
-export function draftPreview(id) {
+/** @param {Summary} summary */
+export function draftPreview({ id, patient }) {
   const draft = draftsIn(id).findLast(({ writing }) => !writing.sent);
-  return draft && previewOf(draft.writing);
+  return draft && previewOf(draft.writing, patient);
 }

@@ -14,6 +14,9 @@ import { icon } from "../parts.js";
 
 /** @import { IconName } from "../parts.js" */
 
+/** A conversation's title may name another patient than the message does. @param {Excerpt} message */
+const aboutIts = ({ patient }) => (patient ? html` about <bdi>${patient.name}</bdi>, <bdi>${patient.number}</bdi>` : nothing);
+
 export function banners() {
   const all = [...state.conversations.values()];
   const elsewhere = all.filter(({ id }) => id !== state.open?.id);
@@ -61,9 +64,9 @@ function urgent(summaries) {
     .sort((a, b) => a.message.at - b.message.at);
   const [oldest, newest] = [owed[0], owed.at(-1)];
   if (!oldest || !newest) return nothing;
-  const { title, direct } = newest.summary;
+  const { name, direct } = newest.summary;
   const source = html`from
-  ${nameOf(newest.message.sender)}${direct ? nothing : html` in <bdi>${title}</bdi>`}`;
+  ${nameOf(newest.message.sender)}${direct ? nothing : html` in <bdi>${name}</bdi>`}${aboutIts(newest.message)}`;
   const cutOff = owed.filter(({ summary }) => takesNoAnswer(summary));
   const toPhone = new Map(cutOff.map(({ message: { sender } }) => [sender.user, sender]));
   const advice = [
@@ -87,7 +90,7 @@ function silence({ summary, message }, more) {
       ? "Nobody has"
       : `Only ${acknowledged} of ${acknowledged + outstanding.length}`;
   const words = html`<b>${who} acknowledged</b> your urgent message of ${moment(message.at)} to
-    <bdi>${summary.title}</bdi>${more}.
+    <bdi>${summary.name}</bdi>${aboutIts(message)}${more}.
     ${takesNoAnswer(summary) ? "No acknowledgement can reach you there now." : nothing} Phone or page ${names(outstanding) || "them"}.
     <button class="link" @click=${() => settleByPhone(summary, message)}>
       I have reached them
@@ -99,25 +102,25 @@ function silence({ summary, message }, more) {
 function unsent(summary, more) {
   const urgent = hasUrgentUnsent(summary);
   const words = html`<b>Your ${urgent ? "urgent " : ""}message was not sent</b> in
-    <bdi>${summary.title}</bdi>${more}`;
+    <bdi>${summary.name}</bdi>${more}`;
   return banner(urgent ? "urgent" : "caution", "info", words, () => go(summary.id));
 }
 
 /** @param {Summary} summary @param {string} more */
-const unknown = ({ id, title }, more) =>
+const unknown = ({ id, name }, more) =>
   banner(
     "urgent",
     "info",
-    html`<b>Your message may not have been sent</b> in <bdi>${title}</bdi>${more}`,
+    html`<b>Your message may not have been sent</b> in <bdi>${name}</bdi>${more}`,
     () => go(id),
   );
 
 /** @param {Summary} summary @param {string} more */
-const went = ({ id, title }, more) =>
+const went = ({ id, name }, more) =>
   banner(
     "urgent",
     "info",
-    html`<b>A message that was being stopped was sent after all</b> in <bdi>${title}</bdi>${more}`,
+    html`<b>A message that was being stopped was sent after all</b> in <bdi>${name}</bdi>${more}`,
     () => go(id),
   );
 

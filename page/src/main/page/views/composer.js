@@ -163,7 +163,7 @@ export const draftsAside = (open, drafts) =>
       return html`<div class="extra aside">
         <p class="quote">
           <b>${cites?.kind === "correction" ? `Unfinished correction of ${numberAt(cites)}` : "Draft"}</b>
-          <span class="quoted">${directed(previewOf(draft.writing))}</span>
+          <span class="quoted">${directed(previewOf(draft.writing, open.summary.patient))}</span>
         </p>
         ${open.canWrite ? html`<button type="button" class="link" @click=${resume}>Continue</button>` : nothing}
         ${iconButton("close", "Discard this draft", () => draft.discard())}

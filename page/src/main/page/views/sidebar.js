@@ -72,7 +72,7 @@ export function sidebar() {
                 unread: unreadInWhole(summary),
                 unsent: unsentIn(summary),
                 unknown: unknownIn(summary),
-                draft: open ? undefined : draftPreview(summary.id),
+                draft: open ? undefined : draftPreview(summary),
               };
               return guard([summary, today, ...Object.values(look)], () => line(summary, look));
             },
@@ -96,7 +96,7 @@ const isSpare = (summary) =>
   summary.replacedBy !== undefined &&
   !summary.last &&
   summary.pending + unknownIn(summary) + unsentIn(summary) === 0 &&
-  !draftPreview(summary.id) &&
+  !draftPreview(summary) &&
   summary.id !== state.open?.id;
 
 /** @param {Role} role */
@@ -170,6 +170,7 @@ function preview(
       html`${icon("urgent")} <bdi>${directed(under(patient, urgent).text)}</bdi>`,
       "Urgent message",
       "urgent",
+      isAboutAnother(patient, urgent),
     );
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (unknown > 0) return html`<span class="preview urgent">${icon("info")} May not be sent</span>`;
@@ -181,19 +182,23 @@ function preview(
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
   const what = isMe(last.sender) ? "Your message" : `Message from ${last.sender.name}`;
-  return wholeOrPointer(html`${author}<bdi>${quoted(under(patient, last))}</bdi>`, what);
+  return wholeOrPointer(html`${author}<bdi>${quoted(under(patient, last))}</bdi>`, what, "", isAboutAnother(patient, last));
 }
 
 /** The line is too short to name its title's patient again. @param {Patient | undefined} patient @param {Excerpt} excerpt */
 const under = (patient, excerpt) =>
   patient && isSamePatient(patient, excerpt.patient) ? { ...excerpt, text: excerpt.text.replace(/^\[.*?\] /, "") } : excerpt;
 
+/** @param {Patient | undefined} patient the title's @param {Excerpt} excerpt */
+const isAboutAnother = (patient, excerpt) => Boolean(patient && excerpt.patient) && !isSamePatient(patient, excerpt.patient);
+
 /**
  * Any word can change what the others mean, so words that do not fit give way to a pointer.
+ * A name there could be cut short, and read as the title's.
  * @param {unknown} words @param {string} what
  */
-const wholeOrPointer = (words, what, look = "") =>
-  html`<span class="preview ${look}"><span class="whole" data-pointer=${`${what}\nOpen it to read it in full`}>${words}</span></span>`;
+const wholeOrPointer = (words, what, look = "", aboutAnother = false) =>
+  html`<span class="preview ${look}"><span class="whole" data-pointer=${`${what}\n${aboutAnother ? "About another patient" : "Open it to read it in full"}`}>${words}</span></span>`;
 
 const offerToUnlock = () =>
   host.isShared?.()

@@ -186,12 +186,16 @@ public final class ConversationCore {
     boolean goesByItsQuestion =
         Content.citationIn(given).isPresent()
             && !required.contains(new Condition.About(Optional.empty()));
-    Optional<Condition.StillAbout> question =
+    Optional<ImpliedPatient.Question> question =
         goesByItsQuestion ? implied.ofReply(given, options) : Optional.empty();
-    Payload payload = implied.naming(question.flatMap(Condition.StillAbout::patient), given);
+    Payload payload = question.map(it -> implied.namingAsIn(it, given)).orElse(given);
     if (question.isPresent()
-        && question.get().patient().equals(Content.in(payload).flatMap(Content::patient))) {
-      return requiring(question.get()).post(payload, options, watcher);
+        && question
+            .get()
+            .condition()
+            .patient()
+            .equals(Content.in(payload).flatMap(Content::patient))) {
+      return requiring(question.get().condition()).post(payload, options, watcher);
     }
     return aboutItsTitle(payload, options)
         .map(

@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
@@ -23,8 +24,11 @@ import org.chainmail.protocol.MalformedException;
  * becomes of the title.
  */
 record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<SendId> send) {
-  /** That of the message which it answers, as its author saw that. Empty if there is none. */
-  Optional<Condition.StillAbout> ofReply(Payload payload, SendOptions sight) {
+  /** The version of a message that a reply's author saw, and that it must still be about. */
+  record Question(Message version, Condition.StillAbout condition) {}
+
+  /** The message which it answers. Empty if there is none, or that names no patient. */
+  Optional<Question> ofReply(Payload payload, SendOptions sight) {
     return Content.citationIn(payload).filter(cited -> cited.kind() == Citation.Kind.REPLY).stream()
         .flatMap(
             cited ->
@@ -33,7 +37,7 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         .findAny();
   }
 
-  private Optional<Condition.StillAbout> in(MessageSource part, Citation cited, SendOptions sight) {
+  private Optional<Question> in(MessageSource part, Citation cited, SendOptions sight) {
     return part.tryBetween(cited.index(), cited.index())
         .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
         .filter(answered -> answered.content().filter(it -> !it.isRemark()).isPresent())
@@ -48,13 +52,10 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
                         .predecessorOf(version)
                         .orElse(answered);
               }
-              return version
-                  .content()
-                  .flatMap(Content::patient)
-                  .map(
-                      patient ->
-                          new Condition.StillAbout(
-                              Place.of(answered), answered.hash(), Optional.of(patient)));
+              Optional<Patient> patient = version.content().flatMap(Content::patient);
+              Condition.StillAbout condition =
+                  new Condition.StillAbout(Place.of(answered), answered.hash(), patient);
+              return Optional.of(new Question(version, condition)).filter(_ -> patient.isPresent());
             });
   }
 
@@ -77,13 +78,21 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
   Payload namingUnlessReply(Optional<Patient> ofTitle, Payload payload) {
     return ofTitle.isEmpty() || Content.citationIn(payload).isPresent()
         ? payload
-        : naming(ofTitle, payload);
+        : naming(ofTitle, payload, it -> it);
+  }
+
+  Payload namingAsIn(Question question, Payload reply) {
+    return naming(
+        question.condition.patient(),
+        reply,
+        it -> it.inheritedFrom(question.version, history.summary().title()));
   }
 
   /**
    * Unless it names its own, or has no room to. A repeat gets the patient that the first one got.
    */
-  Payload naming(Optional<Patient> implied, Payload payload) {
+  private Payload naming(
+      Optional<Patient> implied, Payload payload, UnaryOperator<Content> sourced) {
     if (implied.isEmpty()) {
       return payload;
     }
@@ -96,6 +105,7 @@ record ImpliedPatient(ConversationHistory history, DeviceParts parts, Optional<S
         .filter(it -> !it.isRemark() && it.corrects().isEmpty() && it.patient().isEmpty())
         .filter(it -> it.toPayload().equals(payload))
         .flatMap(it -> patient.map(it::about))
+        .map(sourced)
         .flatMap(it -> MalformedException.orEmpty(() -> Optional.of(it.toPayload())))
         .orElse(payload);
   }

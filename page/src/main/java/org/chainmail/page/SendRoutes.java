@@ -104,6 +104,9 @@ record SendRoutes(
           } else {
             if (cited.flag("givesPatient") && !unfinished.wasSent(idOf(message))) {
               citing.requireStillAbout(original, cited.patient());
+              answer =
+                  answer.inheritedFrom(
+                      citing.latest(original).standing(), Routes.summaryOf(conversation).title());
             }
             post(conversation, message, answer, files, call);
           }
@@ -157,7 +160,7 @@ record SendRoutes(
         SendOptions next = options.withId(session.device().newSendId());
         uploads.startBehind(
             options.id().orElseThrow(),
-            withFiles(conversation.id(), wordless(content), files, next));
+            withFiles(conversation.id(), content.patientAlone(), files, next));
       } else {
         uploads.start(
             withFiles(conversation.id(), citing.written(conversation, content), files, options),
@@ -173,10 +176,6 @@ record SendRoutes(
         && !words.text().isEmpty()
         && words.corrects().isEmpty()
         && file.size() > QUICK_FILE_BYTES;
-  }
-
-  private static Content wordless(Content content) {
-    return content.patient().map(Content.of("")::about).orElse(Content.of(""));
   }
 
   private SendId idOf(Fields message) {
@@ -213,7 +212,7 @@ record SendRoutes(
       messages.add(
           new WaitingMessage(
               conversation,
-              first ? content : wordless(content),
+              first ? content : content.patientAlone(),
               Optional.of(file),
               first ? options : options.withId(session.device().newSendId()),
               new WaitingMessage.Moving()));

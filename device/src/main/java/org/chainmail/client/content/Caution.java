@@ -49,8 +49,12 @@ public sealed interface Caution {
     if (annotations.mayBeCorrected(message)) {
       doubts.add(Plain.MAY_BE_CORRECTED);
     }
-    if (annotations.completed(message).content().filter(Content::isShownInPart).isPresent()) {
+    Optional<Content> shown = annotations.completed(message).content();
+    if (shown.filter(Content::isShownInPart).isPresent()) {
       doubts.add(Plain.INCOMPLETE);
+    }
+    if (shown.filter(Content::hasPatientWithdrawn).isPresent()) {
+      doubts.add(Plain.PATIENT_WITHDRAWN);
     }
     annotations.stopOf(message).map(Stopped::new).ifPresent(doubts::add);
     return doubts;
@@ -107,6 +111,10 @@ public sealed interface Caution {
         "INCOMPLETE: update to see all of it",
         "Part of this message needs a newer version of Chainmail. Update to see all of it.",
         "Update to see all."),
+    PATIENT_WITHDRAWN(
+        "PATIENT WITHDRAWN with the message that it answers: check whom it is about",
+        "Its patient came from a message that was withdrawn. Check whom it is about.",
+        "Its patient was withdrawn."),
     RETURNED_LATE(
         "came back late after the restore: later messages may have been written without it",
         "This was missing for a while after the restore. Later messages may have been written without it.",

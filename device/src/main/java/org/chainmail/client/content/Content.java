@@ -221,6 +221,38 @@ public record Content(
     return with(patient.toExtension());
   }
 
+  /**
+   * For a reply whose patient its author did not choose, but took from this version of a message.
+   * Withdrawing that then takes the patient from the reply, unless the title names them anyway.
+   */
+  public Content inheritedFrom(Message answered, String title) {
+    boolean isInherited =
+        patient().isPresent()
+            && patient().equals(answered.content().flatMap(Content::patient))
+            && !patient().equals(Patient.inTitle(title));
+    return isInherited ? with(PatientSource.behind(answered).toExtension()) : this;
+  }
+
+  /** Nothing but its patient, for a further file that goes with it. */
+  public Content patientAlone() {
+    return patient()
+        .map(of("")::about)
+        .map(
+            tagged ->
+                PatientSource.in(this).map(it -> tagged.with(it.toExtension())).orElse(tagged))
+        .orElse(of(""));
+  }
+
+  /** It stays the choice of the version that inherited them, so readers can say why they went. */
+  Content withPatientWithdrawn() {
+    Optional<Long> chosenAt = extension(Patient.EXTENSION).flatMap(Extension::keptFrom);
+    return with(chosenAt.map(NO_PATIENT::keptAfter).orElse(NO_PATIENT));
+  }
+
+  boolean hasPatientWithdrawn() {
+    return PatientSource.in(this).isPresent() && patient().isEmpty();
+  }
+
   /** Whether readers take a message to be about its conversation's patient. */
   public static boolean goesByTitle(Payload payload) {
     return in(payload)

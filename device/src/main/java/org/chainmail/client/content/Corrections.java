@@ -176,7 +176,7 @@ public final class Corrections {
   /** The version that stands in its place. Empty if none is known to. */
   public Optional<Message> successorOf(Message message) {
     return lineOf(message)
-        .map(line -> line.shown(line.inOrder().getLast()))
+        .map(line -> withoutWithdrawnPatient(line.shown(line.inOrder().getLast())))
         .filter(last -> !last.hash().equals(message.hash()));
   }
 
@@ -189,12 +189,32 @@ public final class Corrections {
               List<Message> all = line.inOrder();
               int at = all.stream().map(Message::hash).toList().indexOf(correction.hash());
               return at > 0 ? Optional.of(line.shown(all.get(at - 1))) : Optional.empty();
-            });
+            })
+        .map(this::withoutWithdrawnPatient);
   }
 
   /** With the file and urgency that it keeps from versions which its device did not know of. */
   public Message completed(Message message) {
-    return lineOf(message).map(line -> line.shown(message)).orElse(message);
+    return withoutWithdrawnPatient(
+        lineOf(message).map(line -> line.shown(message)).orElse(message));
+  }
+
+  /** Without a patient whom it only inherited, from a message that has been withdrawn since. */
+  public Message withoutWithdrawnPatient(Message message) {
+    return message
+        .content()
+        .filter(this::losesItsPatient)
+        .map(it -> message.saying(it.withPatientWithdrawn()))
+        .orElse(message);
+  }
+
+  private boolean losesItsPatient(Content content) {
+    return PatientSource.in(content).stream()
+        .anyMatch(
+            source ->
+                Optional.ofNullable(lines.get(new Name(source.author(), source.first()))).stream()
+                    .flatMap(line -> line.said().stream())
+                    .anyMatch(it -> it.content().isWithdrawn() && it.order() >= source.order()));
   }
 
   /** As {@link #completed}, but with what it said even if it has been withdrawn. */
@@ -265,20 +285,23 @@ public final class Corrections {
             Math.min(meant.urgencyOrder(), order)));
     Said file = VersionLine.latest(earlier, Said::fileOrder);
     Said urgency = VersionLine.latest(earlier, Said::urgencyOrder);
-    return new Content(
-        draft.text(),
-        urgency.content().urgent(),
-        draft.cites(),
-        file.content().file(),
-        Optional.of(
-            new Version(
-                meant.first().or(line::first),
-                order,
-                file.fileOrder(),
-                urgency.urgencyOrder(),
-                mayLackAfter(meant.known(), author) ? meant.known() : head,
-                meant.answers().or(line::answers))),
-        extensions);
+    Content next =
+        new Content(
+            draft.text(),
+            urgency.content().urgent(),
+            draft.cites(),
+            file.content().file(),
+            Optional.of(
+                new Version(
+                    meant.first().or(line::first),
+                    order,
+                    file.fileOrder(),
+                    urgency.urgencyOrder(),
+                    mayLackAfter(meant.known(), author) ? meant.known() : head,
+                    meant.answers().or(line::answers))),
+            extensions);
+    // A reader who begins at this version would not meet the withdrawal.
+    return losesItsPatient(next) ? next.withPatientWithdrawn() : next;
   }
 
   /** {@code unsent} is what its author has written that may yet land. */

@@ -115,7 +115,13 @@ public class MessageSearch {
   /** The next hits of those that have been read. */
   public synchronized List<Hit> take() {
     owedPages = LEAST_PAGES;
-    found.removeIf(hit -> versions.withdrawalOf(hit.message).isPresent());
+    List<Hit> standing =
+        found.stream()
+            .filter(hit -> versions.withdrawalOf(hit.message).isEmpty())
+            .flatMap(hit -> hit(versions.withoutWithdrawnPatient(hit.message)).stream())
+            .toList();
+    found.clear();
+    found.addAll(standing);
     found.sort(
         Comparator.comparingLong((Hit hit) -> hit.message.atMillis())
             .thenComparingLong(hit -> hit.message.index())

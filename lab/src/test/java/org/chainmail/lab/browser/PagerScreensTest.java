@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Citation;
@@ -150,6 +151,61 @@ class PagerScreensTest extends WardTest {
     assertThat(reader.find(".photo")).hasCount(0);
     assertThat(tab.find(".withdrawal")).isVisible();
     tab.screenshot("withdrawn");
+  }
+
+  @Test
+  void aReplyAndItsFilesLoseThePatientWhomTheyOnlyInheritedFromAWithdrawnMessage() {
+    long index = oscar.say(ward, Content.of("Rate 138").about(new Patient("Jane Doe", "4711")));
+    tab.open("Triage").actOn("Rate 138", "Reply");
+    tab.attach("one.txt", "text/plain", new byte[] {1});
+    tab.attach("two.txt", "text/plain", new byte[] {2});
+    tab.composer().fill("Is this ours?");
+    tab.press("Send");
+    assertThat(tab.find(".message.mine[data-index] .patient")).hasCount(2);
+
+    Conversation his = oscar.device().conversation(ward);
+    his.catchUp().join();
+    Content.withdrawing((Message) his.from(index, 1).join().getFirst())
+        .sendTo(his, SendOptions.DEFAULT);
+
+    assertThat(tab.find(".withdrawal")).isVisible();
+    assertThat(tab.find("body")).not().containsText(Pattern.compile("Jane|4711"));
+    assertThat(tab.saved("Is this ours?")).containsText("Its patient came from a message that was");
+    tab.screenshot("reply-to-withdrawn");
+    tab.press("Back to conversations");
+    tab.search("4711");
+    assertThat(tab.find(".list")).containsText("No messages found");
+  }
+
+  @Test
+  void bannersAndTheListNameAMessagesOwnPatientAndNeverTheConversations() {
+    Patient ofWard = new Patient("John Roe", "12");
+    nadia.device().conversation(ward).tag(Optional.of(ofWard)).settled().join();
+    assertThat(tab.find(".line .title")).containsText("John Roe");
+
+    arriveUrgently(Content.of(longNote()).about(new Patient("Jane Doe", "4711")));
+
+    assertThat(tab.find(".banner.urgent")).containsText("in Triage about Jane Doe, 4711.");
+    assertThat(tab.find(".banner.urgent")).not().containsText("John Roe");
+    assertThat(tab.find(".line .whole"))
+        .hasAttribute("data-pointer", Pattern.compile("About another patient"));
+    tab.screenshot("urgent-about-another-patient");
+  }
+
+  @Test
+  void aDraftForAnotherPatientSaysSoInTheList() {
+    nadia.found("Stores");
+    Patient ofWard = new Patient("John Roe", "12");
+    nadia.device().conversation(ward).tag(Optional.of(ofWard)).settled().join();
+    String title = Patient.retitled("Triage", Optional.of(ofWard));
+    oscar.say(ward, Content.of("Dose?").about(new Patient("Jane Doe", "4711")));
+    tab.open(title).actOn("Dose?", "Reply");
+    tab.composer().fill("10 mg");
+
+    tab.press("Back to conversations");
+    tab.open("Stores").press("Back to conversations");
+
+    assertThat(tab.line(title)).containsText("Draft: [Patient: Jane Doe, 4711] 10 mg");
   }
 
   @Test

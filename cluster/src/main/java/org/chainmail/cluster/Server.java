@@ -95,12 +95,12 @@ public final class Server {
     return place.metricsPort();
   }
 
-  /** Holds what the server stores. A node's or a witness's identity is elsewhere. */
   /** Where it keeps the authority's directory, or its copy of that. */
   Path directoryFolder() {
     return kind() == Kind.AUTHORITY ? dataDir() : dataDir().resolve("directory");
   }
 
+  /** Holds what the server stores. A node's or a witness's identity is elsewhere. */
   public Path dataDir() {
     return folder.resolve(Configs.DATA);
   }

@@ -271,14 +271,12 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
                 parts.conversations,
                 parts.requests,
                 parts.decrees,
-                parts.revocations,
                 parts.directory,
                 new HoldCourier(
                     parts.user(),
                     parts.conversations,
                     parts.wardParts,
                     parts.decrees,
-                    parts.revocations,
                     parts.requests),
                 parts.steps,
                 parts.store)
@@ -304,7 +302,6 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
               parts.conversations,
               parts.findings.heads(),
               parts.decrees,
-              parts.revocations,
               parts.requests,
               parts.steps,
               parts.store);

@@ -16,7 +16,6 @@ import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Countdown;
@@ -56,7 +55,6 @@ public final class HandBack implements Sweep.Job {
       ActiveConversations conversations,
       Requests requests,
       KnownDecrees decrees,
-      Revocations revocations,
       DirectoryLookups directory,
       HoldCourier holds,
       Steps steps,
@@ -74,7 +72,7 @@ public final class HandBack implements Sweep.Job {
             new KeptChunks(store),
             new GivenFiles(device, requests, store));
     keys = new LostKeys(conversations, directory, store);
-    entries = new LostEntries(conversations, requests, decrees, revocations, this::onOffering);
+    entries = new LostEntries(conversations, requests, decrees, this::onOffering);
     retry = steps.task(this::retry);
     pauses = new Backoff(retry, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
   }

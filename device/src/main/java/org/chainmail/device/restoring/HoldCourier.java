@@ -8,7 +8,6 @@ import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.link.Requests;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
@@ -27,7 +26,6 @@ public record HoldCourier(
     ActiveConversations conversations,
     WardParts wardParts,
     KnownDecrees decrees,
-    Revocations revocations,
     Requests requests) {
 
   /** The parts before this one that there is a hold to tell of. */

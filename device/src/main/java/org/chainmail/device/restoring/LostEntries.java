@@ -21,7 +21,6 @@ import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Countdown;
@@ -49,7 +48,6 @@ final class LostEntries {
   private final ActiveConversations conversations;
   private final Requests requests;
   private final KnownDecrees decrees;
-  private final Revocations revocations;
   private final BiConsumer<ConversationState, List<StoredEntry>> onOffering;
   private final ListMultimap<ConversationId, Consumer<Boolean>> underWay =
       ArrayListMultimap.create();
@@ -58,12 +56,10 @@ final class LostEntries {
       ActiveConversations conversations,
       Requests requests,
       KnownDecrees decrees,
-      Revocations revocations,
       BiConsumer<ConversationState, List<StoredEntry>> onOffering) {
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
-    this.revocations = revocations;
     this.onOffering = onOffering;
   }
 

@@ -14,7 +14,6 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.directory.KnownDecrees;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.link.Requests;
@@ -45,7 +44,6 @@ public final class LostOrders {
   private final ActiveConversations conversations;
   private final HeadChecks heads;
   private final KnownDecrees decrees;
-  private final Revocations revocations;
   private final Requests requests;
   private final Steps steps;
   private final DeviceStore store;
@@ -58,14 +56,12 @@ public final class LostOrders {
       ActiveConversations conversations,
       HeadChecks heads,
       KnownDecrees decrees,
-      Revocations revocations,
       Requests requests,
       Steps steps,
       DeviceStore store) {
     this.conversations = conversations;
     this.heads = heads;
     this.decrees = decrees;
-    this.revocations = revocations;
     this.requests = requests;
     this.steps = steps;
     this.store = store;

@@ -76,12 +76,12 @@ public final class DirectoryState {
   private volatile Phones phones = new Phones();
   private final Attentions attentions = new Attentions();
 
-  /** The hospital's active level: the highest that the authority has signed. It never goes down. */
   /** Present if a whole copy of the revocations shows a level that is below the floor. */
   public Optional<String> whyLevelIsTooLow() {
     return head().flatMap(_ -> level().whyTooLow());
   }
 
+  /** The hospital's active level: the highest that the authority has signed. It never goes down. */
   public Level level() {
     return level.get();
   }

@@ -43,7 +43,7 @@ public final class BenchCommand implements Callable<Integer> {
   private static final String LOOPBACK = "127.0.0.1";
 
   /** Leaves room for the servers, and for what all hold outside their heaps. */
-  private static final int WORKER_MEMORY_PERCENT = 45;
+  private static final int WORKER_MEMORY_PERCENT = 50;
 
   /** Fewer are set up in about the time that it takes to check the machine. */
   private static final int DEVICES_WORTH_A_CHECK = 10_000;

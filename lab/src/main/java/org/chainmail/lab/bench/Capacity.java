@@ -23,7 +23,10 @@ final class Capacity {
   /** A collection costs the same however much garbage it finds, so they should be far apart. */
   private static final int SECONDS_OF_GARBAGE = 30;
 
-  private static final int GARBAGE_BYTES_PER_DELIVERY = 9000;
+  /** In each worker that has a recipient, where one device verifies it for the others. */
+  private static final int GARBAGE_BYTES_PER_MESSAGE = 35_000;
+
+  private static final int GARBAGE_BYTES_PER_DELIVERY = 2500;
 
   /** For reconnecting, and for talking to the witness. */
   private static final double GARBAGE_BYTES_PER_DEVICE = 100_000;
@@ -73,10 +76,11 @@ final class Capacity {
             .sum();
     double seconds = Math.max(SECONDS_OF_GARBAGE, run.workload().endMicros() / 1e6);
     double raced = racers * population.devices() / population.users() / workers;
-    // Races come in batches, which leave less behind.
-    double garbage =
-        (deliveries + raced / 3) * GARBAGE_BYTES_PER_DELIVERY * SECONDS_OF_GARBAGE / seconds;
     deliveries += raced;
+    double garbage =
+        (sends * GARBAGE_BYTES_PER_MESSAGE + deliveries * GARBAGE_BYTES_PER_DELIVERY)
+            * SECONDS_OF_GARBAGE
+            / seconds;
     double devices = population.devices() * (400 + 40_000.0 / workers);
     garbage += GARBAGE_BYTES_PER_DEVICE * population.devices() / workers;
     double held = devices + seats + 300 * sends + 20 * deliveries;

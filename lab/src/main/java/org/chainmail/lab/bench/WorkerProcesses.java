@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.chainmail.cluster.Launch;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.TrackedProcess;
@@ -45,8 +46,6 @@ final class WorkerProcesses implements AutoCloseable {
         Launch.DEFAULT
             .withJvmOptions(jvmOptions(heapBytes, threads, options.jvmOptions))
             .withEnvironment(Map.of("GLIBC_TUNABLES", MALLOC));
-    List<String> arguments =
-        List.of(cluster.dir().toString(), coordinator.toString(), Integer.toString(threads));
     for (int i = 0; i < count; i++) {
       Path folder =
           cluster
@@ -57,7 +56,7 @@ final class WorkerProcesses implements AutoCloseable {
       processes.add(process);
       process.start(
           Worker.class.getName(),
-          arguments,
+          Stream.of(cluster.dir(), coordinator, threads, i, count).map(String::valueOf).toList(),
           options.cpus == null ? launch : launch.withCpus(options.cpus));
     }
   }
@@ -83,12 +82,22 @@ final class WorkerProcesses implements AutoCloseable {
                 "-XX:ShenandoahIgnoreOldGrowthBelowPercentage=50",
                 "-Xlog:gc:file=gc.log:utctime:filecount=0",
                 "-Xlog:async",
-                // A race may begin during a collection, and would wait for it if memory ran out.
-                "-XX:ShenandoahMinFreeThreshold=25",
+                "-XX:ShenandoahMinFreeThreshold=10",
+                // It would otherwise time itself on five cycles, each begun with the heap 70% free.
+                "-XX:ShenandoahLearningSteps=1",
+                "-XX:ShenandoahInitFreeThreshold=25",
+                // A race is over before a collection is, and would start one in every worker.
+                "-XX:ShenandoahAdaptiveSampleFrequencyHz=1",
+                // These go by the machine's cores, of which a worker has only its share.
+                "-XX:ParallelGCThreads=" + Math.max(2, threads),
+                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + Math.max(2, threads),
                 // What outlives one collection is a device's state, and need not be traced again.
                 "-XX:ShenandoahGenerationalMaxTenuringAge=1",
                 // Code that only a race or a join runs must still be there for the next one.
                 "-XX:-UseCodeCacheFlushing",
+                // New code or classes would otherwise start a collection of the whole heap.
+                "-XX:SweeperThreshold=100",
+                "-XX:MetaspaceSize=512m",
                 // Half the compiler's work, for code that is no slower.
                 "-XX:MaxInlineLevel=6",
                 "-XX:InlineSmallCode=1000",

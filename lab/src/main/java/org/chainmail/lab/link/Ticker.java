@@ -23,6 +23,8 @@ public final class Ticker {
   /** A turn that has waited this long goes first, or a busy loop would never come to it. */
   static final long OVERDUE_NANOS = 1_000_000_000;
 
+  private static final int BRIEF_WORK_PER_TURNS = 8;
+
   private record Waiting(long sinceNanos, Runnable task) {}
 
   private final EventLoop loop;
@@ -97,9 +99,16 @@ public final class Ticker {
   private void dealLater() {
     dealing = true;
     long yieldedNanos = System.nanoTime();
-    // Turns then last as long as that took, so that brief work cannot starve them.
-    var _ =
-        loop.schedule(() -> deal(2 * System.nanoTime() - yieldedNanos), 0, TimeUnit.NANOSECONDS);
+    var _ = loop.schedule(() -> deal(endOfTurns(yieldedNanos)), 0, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Turns get a part of the time that brief work has just had, so that it cannot starve them. With
+   * as much, each round on a loop that is over half busy would be longer than the last.
+   */
+  private static long endOfTurns(long yieldedNanos) {
+    long now = System.nanoTime();
+    return now + (now - yieldedNanos) / BRIEF_WORK_PER_TURNS;
   }
 
   private void deal(long untilNanos) {

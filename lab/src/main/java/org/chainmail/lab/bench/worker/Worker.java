@@ -56,6 +56,7 @@ public final class Worker {
   private final LocalCluster cluster;
   private final HostAndPort coordinator;
   private final int threads;
+  private final CollectionTurn collection;
   private final ControlLink control;
   private final EventLoopGroup group;
   private final RunClock clock = new RunClock(System::nanoTime);
@@ -67,22 +68,28 @@ public final class Worker {
     void run() throws IOException;
   }
 
-  private Worker(LocalCluster cluster, HostAndPort coordinator, int threads)
+  private Worker(
+      LocalCluster cluster, HostAndPort coordinator, int threads, CollectionTurn collection)
       throws IOException, InterruptedException {
     this.cluster = cluster;
     this.coordinator = coordinator;
     this.threads = threads;
+    this.collection = collection;
     this.control = dial(false);
     this.group = Transport.newGroup("devices", threads);
   }
 
-  /** The arguments are the cluster's folder, the coordinator's address and a number of threads. */
+  /**
+   * The arguments are the cluster's folder, the coordinator's address, a number of threads, this
+   * worker's place among those on its machine, and their number.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Worker worker =
         new Worker(
             LocalCluster.open(Path.of(arguments[0])),
             HostAndPort.fromString(arguments[1]),
-            Integer.parseInt(arguments[2]));
+            Integer.parseInt(arguments[2]),
+            new CollectionTurn(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4])));
     try {
       worker.work();
     } catch (IOException e) {
@@ -135,6 +142,7 @@ public final class Worker {
     stage.detours.start(clock);
     onRoundTrip = took -> usage.host().addRoundTrip(clock.nowMicros(), took);
     performance.start();
+    collection.take(run.workload(), clock);
     hostile.forEach(HostileMember::start);
     reporter =
         progress -> {

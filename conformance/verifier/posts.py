@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from .encoding import Malformed, Reader, parse
+from .reports import OtherReport, listed_in
 
 _CITING = (
     "replies to",
@@ -78,8 +79,12 @@ class Post:
         return WITHDRAWN in self.extensions
 
     @property
+    def other_reports(self) -> list[OtherReport]:
+        return [other for it in self.extensions for other in _reports(it)]
+
+    @property
     def incomplete(self) -> bool:
-        unknown = (it for it in self.extensions if it != WITHDRAWN and not _patient(it))
+        unknown = (it for it in self.extensions if not (it == WITHDRAWN or _patient(it) or _reports(it)))
         return self.is_of_later_form or any(it.critical for it in unknown)
 
 
@@ -140,6 +145,10 @@ def _read_extension(reader: Reader) -> Extension:
     if kept_from is not None and not lasting:
         raise Malformed("only a lasting extension is kept from an earlier version")
     return Extension(name, critical, lasting, kept_from, data)
+
+
+def _reports(extension: Extension) -> list[OtherReport]:
+    return listed_in(extension.data) if extension.name == "reports" else []
 
 
 def _patient(extension: Extension) -> str:

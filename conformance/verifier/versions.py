@@ -6,6 +6,7 @@ from . import messages
 from .export import Beyond, Disclosed, History
 from .posts import CANCELLED, CORRECTION, EXPIRED, REPLY, WITHDRAWN
 from .posts import Extension, Post, Version, read_post
+from .reports import OtherReport, Posted, merged
 
 _HEARSAY = "on the exporter's word"
 _LAST_ORDER = 2**62 - 2
@@ -40,12 +41,26 @@ def read(history: History) -> list[tuple[History, list[Reading]]]:
         _judge_citation(each, by_hash, history.beyond or Beyond())
     for line in _lines(readings):
         _rank(line)
+    later = _later_reports(readings)
     for each in readings:
+        shown = merged(each.post.other_reports, later.get((each.sender, each.hash), []))
         if history.beyond:
             _take_exporters_word(each, history.beyond)
+        each.notes[:0] = [it.words(each.part) for it in merged(shown, each.post.other_reports)]
         if each.post.incomplete:
             each.notes.append("INCOMPLETE: update to see all of it")
     return parts
+
+
+def _later_reports(readings: list[Reading]) -> dict[tuple[str, bytes], list[OtherReport]]:
+    """A report marks each of its author's that it lists."""
+    later: dict[tuple[str, bytes], list[OtherReport]] = {}
+    for each in readings:
+        for it in each.post.other_reports:
+            if it.at and not each.disowned:
+                mark = it._replace(own=it.label, label=it.own, at=Posted(each.part, each.index, each.hash))
+                later.setdefault((each.sender, it.at.hash), []).append(mark)
+    return later
 
 
 def _readings_in(part: History) -> list[Reading]:

@@ -313,6 +313,14 @@ interface Citation {
   original?: Excerpt;
 }
 
+/** Another report of a laboratory's order. It has no place if it is not in this conversation. */
+interface OtherReport {
+  words: string;
+  warns: boolean;
+  conversation?: string;
+  index?: number;
+}
+
 /** What a reader must know of a message besides its words. Caution.java has them all. */
 interface Caution {
   /** Such as "feed" or "escalated", which are drawn in places of their own. */
@@ -355,6 +363,7 @@ interface Row {
   /** When it reached this device, if its sender's clock disagrees with that. */
   arrivedAt?: number;
   cautions: Caution[];
+  otherReports: OtherReport[];
   /** It is a withdrawal, or a version before one. */
   withdrawn: boolean;
   mentions: Person[];

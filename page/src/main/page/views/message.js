@@ -49,6 +49,7 @@ function article(open, row, look) {
     corrected: row.current !== undefined,
     "file-stands": row.fileStands,
     disowned: row.disowned,
+    "see-other": row.otherReports.some(({ warns }) => warns),
     "mentions-me": row.mentions.some(isMe),
   };
   const classes = Object.entries(marks).flatMap(([name, on]) => (on ? name : []));
@@ -84,13 +85,23 @@ function contents(open, row) {
   if (row.withdrawn) return withdrawn(row);
   return html`
     ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
-    ${mentions(row)}
+    ${mentions(row)} ${row.otherReports.map(otherReport)}
     ${row.patient ? patientTag(row.patient) : nothing}
     ${row.answers ? citation(open, row.answers) : nothing}
     ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
     ${current ? quotation(current, `Corrected in #${current.index}${current.conversation === open.id ? "" : ", across the restore,"} to`, quoted(current)) : nothing}
   `;
+}
+
+/** Above the results, so that it is read before them. @param {OtherReport} other */
+function otherReport({ words, warns, conversation, index }) {
+  const look = `other-report ${warns ? "warns" : ""}`;
+  const sign = warns ? icon("alarm") : nothing;
+  if (conversation === undefined || index === undefined) return html`<p class=${look}>${sign}${words}.</p>`;
+  return html`<button class=${look} tabindex="-1" @click=${() => go(conversation, index)}>
+    ${sign}${words}: <u>see ${numberAt({ conversation, index })}</u>
+  </button>`;
 }
 
 /** For its author too, who cannot otherwise tell a mention from words that look like one. @param {Row} row */

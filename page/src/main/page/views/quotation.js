@@ -28,7 +28,7 @@ export function quoted(excerpt, words = directed(excerpt.text), drawCorrection =
 
 /** Ahead of the words, where a narrow line cannot cut them off. @param {Quoted} excerpt */
 function doubts({ doubts: notes = [] }) {
-  return notes.length > 0 ? html`<b>${notes.join(" ")}</b> ` : nothing;
+  return notes.length > 0 ? html`<b class="doubts">${notes.join(" ")}</b> ` : nothing;
 }
 
 /** Leads to the message. @param {{ conversation: string, index: number }} place @param {string} heading @param {unknown} body */

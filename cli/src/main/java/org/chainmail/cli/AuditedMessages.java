@@ -21,6 +21,7 @@ import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -70,6 +71,12 @@ final class AuditedMessages {
       Optional<Letter> letter = MessageBody.open(disclosure, entry);
       if (letter.map(it -> Content.isOfUnknownForm(it.payload())).orElse(!entry.isErased())) {
         lastIllegible.put(entry.sender().subject(), new Row(head, entry, disclosure));
+      }
+      if (letter
+          .flatMap(it -> Content.in(it.payload()))
+          .filter(it -> !it.otherReports().isEmpty())
+          .isPresent()) {
+        bearingOnEarlier.add(new Row(head, entry, disclosure));
       }
       if (citationIn(letter)
           .filter(
@@ -168,6 +175,13 @@ final class AuditedMessages {
     cautions.remove(Caution.Plain.MAY_BE_CORRECTED);
     if (isUnsure) {
       cautions.add(Caution.Plain.MAY_BE_CORRECTED);
+    }
+    List<OtherReport> shown = annotations.otherReportsOf(message);
+    List<OtherReport> stated = content.map(Content::otherReports).orElse(List.of());
+    if (!shown.containsAll(stated)) {
+      cautions.removeIf(Caution.OtherReports.class::isInstance);
+      cautions.addFirst(
+          new Caution.OtherReports(OtherReport.merged(shown, stated), message.conversation()));
     }
     Optional<Caution> withdrawn =
         Optional.ofNullable(withdrawnElsewhere.get(head.index()))

@@ -51,10 +51,11 @@ final class JsonObject {
         }
         out.writeEndArray();
       }
-      case JsonObject object -> {
+      case JsonObject object -> write(object.fields, out);
+      case Map<?, ?> object -> {
         out.writeStartObject();
-        for (var field : object.fields.entrySet()) {
-          out.writeFieldName(field.getKey());
+        for (var field : object.entrySet()) {
+          out.writeFieldName(field.getKey().toString());
           write(field.getValue(), out);
         }
         out.writeEndObject();

@@ -21,8 +21,10 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.ReportLabel;
 import org.chainmail.device.ConversationHistory;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;
@@ -46,7 +48,8 @@ import org.chainmail.protocol.UserId;
 
 /**
  * A simulated ward, under a legal hold, in which a doctor corrects, retags and withdraws at random
- * from two devices that are often offline. It is restored half way.
+ * from two devices that are often offline. A laboratory's reports list one another. It is restored
+ * half way.
  */
 final class EditedWard {
   private static final int STEPS = 20;
@@ -69,9 +72,10 @@ final class EditedWard {
     keeper = enrol("records");
     SimulatedDevice nurse = enrol("nurse");
     List<SimulatedDevice> doctors = List.of(enrol("doctor"), enrol("doctor"));
+    SimulatedDevice lab = enrol("lab");
     site.authority().nameKeeper(Optional.of(keeper.user()), false);
     settle();
-    NewConversation plan = NewConversation.of("Ward 7", List.of(new UserId("doctor")));
+    NewConversation plan = NewConversation.of("Ward 7", List.of(new UserId("doctor"), lab.user()));
     nurse.run(it -> it.found(plan, it.newSendId(), SendWatcher.NONE));
     settle();
     id = nurse.recorder().heardOf().iterator().next();
@@ -82,6 +86,9 @@ final class EditedWard {
     for (int step = 0; step < STEPS; step++) {
       SimulatedDevice author = dice.oneIn(8) ? nurse : dice.pick(doctors);
       write(author, step, files.get(step));
+      if (step % 6 == 1) {
+        report(lab, step);
+      }
       if (step == STEPS / 2) {
         restore();
         write(nurse, STEPS, files.getLast());
@@ -125,6 +132,29 @@ final class EditedWard {
     Payload payload = content.toPayload();
     author.run(it -> it.conversation(id).send(payload, PATIENT, SendWatcher.NONE));
     settle();
+  }
+
+  /** Each lists those before it, and one that went to another ward. */
+  private void report(SimulatedDevice lab, int step) {
+    ReportLabel own = labelOf("report " + step);
+    List<OtherReport> others = new ArrayList<>();
+    others.add(new OtherReport(own, labelOf("report 5"), true, Optional.empty()));
+    for (Read each : readOn(lab)) {
+      if (each.message.author().equals(lab.user())) {
+        ReportLabel label = labelOf(each.message.content().orElseThrow().text());
+        others.add(
+            new OtherReport(own, label, false, Optional.of(OtherReport.Posted.of(each.message))));
+      }
+    }
+    Payload payload = Content.of("report " + step).listing(others).toPayload();
+    lab.run(it -> it.conversation(id).send(payload, PATIENT, SendWatcher.NONE));
+    settle();
+  }
+
+  private static ReportLabel labelOf(String report) {
+    int step = Integer.parseInt(report.substring("report ".length()));
+    return new ReportLabel(
+        List.of(ReportLabel.Status.values()).get(step % 5), "2027-01-08 10:%02d".formatted(step));
   }
 
   private void restore() {

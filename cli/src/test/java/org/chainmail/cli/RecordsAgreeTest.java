@@ -17,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.ConversationId;
@@ -36,7 +38,11 @@ class RecordsAgreeTest {
   private static final String PYTHON = "/usr/bin/python3";
   private static final Pattern LAST_CORRECTION = Pattern.compile("(?s).*CORRECTED: #(\\d+)");
 
-  private record Said(String text, Optional<Long> correctedBy, boolean withdrawn) {}
+  private static final Pattern MARK =
+      Pattern.compile("(The laboratory .*?)(?:: see #(\\d+)|(\\. It is not in this conversation))");
+
+  private record Said(
+      String text, Optional<Long> correctedBy, boolean withdrawn, Set<String> marks) {}
 
   private final Map<String, Said> read = new LinkedHashMap<>();
   @TempDir Path folder;
@@ -56,6 +62,10 @@ class RecordsAgreeTest {
       read.put(each.message().conversation() + "#" + each.message().index(), asRead(each));
       checkPage(JSON.readTree(ward.pageFrom(each.message())).get("rows").get(0), each);
     }
+    assertThat(read.values())
+        .filteredOn(it -> it.text.startsWith("report "))
+        .hasSize(4)
+        .allMatch(it -> it.marks.size() == 4);
     checkTranscript(ward.file(it -> it.conversation(ward.id).history().transcript(_ -> "then")));
     List<Path> files = new ArrayList<>();
     files.add(write("all", ward.file(it -> it.conversation(ward.id).history().exportWard(true))));
@@ -97,6 +107,9 @@ class RecordsAgreeTest {
     assertThat(row.get("text")).as("%s", row).isEqualTo(line.get("body"));
     assertThat(row.get("urgent")).as("%s", row).isEqualTo(line.get("urgent"));
     checkPatient(row, line);
+    assertThat(marksIn(row.get("otherReports"), "words")).isEqualTo(saidIn(line).marks);
+    assertThat(marksIn(MessageLines.line(each.message(), each.annotations())))
+        .isEqualTo(saidIn(line).marks);
     assertThat(row.at("/file/name")).as("%s", row).isEqualTo(line.at("/file/name"));
     assertThat(row.get("withdrawn").asBoolean()).as("%s", row).isEqualTo(isWithdrawn(line));
     assertThat(row.get("cautions").toString().contains("withdrew this"))
@@ -136,7 +149,8 @@ class RecordsAgreeTest {
         ? new Said(
             each.annotations().asRecorded(each.message()).text().orElseThrow(),
             said.correctedBy,
-            true)
+            true,
+            said.marks)
         : said;
   }
 
@@ -144,7 +158,21 @@ class RecordsAgreeTest {
     return new Said(
         row.get("text").asText(),
         Optional.of(row.get("corrected_by")).filter(by -> !by.isNull()).map(JsonNode::asLong),
-        row.has("withdrawn_by"));
+        row.has("withdrawn_by"),
+        marksIn(row.path("other_reports"), "text"));
+  }
+
+  private static Set<String> marksIn(JsonNode list, String words) {
+    return list.valueStream()
+        .map(it -> it.get(words).asText() + (it.hasNonNull("index") ? "#" + it.get("index") : ""))
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> marksIn(String notes) {
+    return MARK.matcher(notes)
+        .results()
+        .map(it -> it.group(1) + (it.group(2) == null ? it.group(3) : "#" + it.group(2)))
+        .collect(Collectors.toSet());
   }
 
   private static Said saidIn(String text, String notes) {
@@ -152,7 +180,8 @@ class RecordsAgreeTest {
     return new Said(
         text,
         corrected.lookingAt() ? Optional.of(Long.parseLong(corrected.group(1))) : Optional.empty(),
-        notes.contains("WITHDRAWN"));
+        notes.contains("WITHDRAWN"),
+        marksIn(notes));
   }
 
   private void checkTranscript(byte[] transcript) {

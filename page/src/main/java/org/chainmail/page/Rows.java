@@ -16,6 +16,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Version;
 import org.chainmail.client.text.Legible;
@@ -148,6 +149,7 @@ final class Rows {
             answers.outstanding().contains(me),
             message.timing() == Message.Timing.ON_TIME ? null : message.arrivedAtMillis(),
             cautions(message),
+            annotations.otherReportsOf(message).stream().map(Rows::shown).toList(),
             content.isWithdrawn(),
             people.of(content.mentioned()),
             Excerpts.patientOf(content));
@@ -174,6 +176,15 @@ final class Rows {
                     caution.note(millis -> "{" + millis + "}", isOwn).orElse(null),
                     caution.brief().orElse(null)))
         .toList();
+  }
+
+  private static Shown.OtherReport shown(OtherReport other) {
+    Optional<Place> place = other.at().map(OtherReport.Posted::place);
+    return new Shown.OtherReport(
+        other.words(),
+        other.warns(),
+        place.map(it -> it.part().toString()).orElse(null),
+        place.map(Place::index).orElse(null));
   }
 
   private static boolean hasSameFile(Message correction, Content original) {

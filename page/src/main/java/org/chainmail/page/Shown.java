@@ -171,6 +171,10 @@ final class Shown {
 
   record Caution(@Nullable String kind, @Nullable String note, @Nullable String brief) {}
 
+  /** The last two are null if it is not in this conversation. */
+  record OtherReport(
+      String words, boolean warns, @Nullable String conversation, @Nullable Long index) {}
+
   record Body(
       boolean urgent,
       @Nullable FileLabel file,
@@ -187,13 +191,14 @@ final class Shown {
       boolean owed,
       @Nullable Long arrivedAt,
       List<Caution> cautions,
+      List<OtherReport> otherReports,
       boolean withdrawn,
       List<Person> mentions,
       @Nullable Patient patient) {
     static Body withoutWords(List<Caution> cautions, boolean owed) {
       return new Body(
           owed, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
-          List.of(), owed, null, cautions, false, List.of(), null);
+          List.of(), owed, null, cautions, List.of(), false, List.of(), null);
     }
   }
 

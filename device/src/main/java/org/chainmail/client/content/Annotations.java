@@ -1,8 +1,10 @@
 package org.chainmail.client.content;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,6 +24,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -40,7 +43,11 @@ public final class Annotations {
   /** A part that continues this one, with those of its members who can owe an answer. */
   public record LaterPart(ConversationId id, Map<UserId, Access.Member> members) {}
 
+  /** Only its author can mark a report. */
+  private record Report(UserId author, Hash hash) {}
+
   private final Corrections corrections;
+  private final SetMultimap<Report, OtherReport> laterReports = HashMultimap.create();
   private final Function<Citation, Optional<Elsewhere>> elsewhere;
   private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
 
@@ -77,6 +84,7 @@ public final class Annotations {
     } else if (content.urgent() || content.version().isPresent()) {
       mayBeUrgent.put(message.index(), message);
     }
+    markWhatItLists(message);
     corrections.add(message);
   }
 
@@ -106,7 +114,28 @@ public final class Annotations {
     if (cited != null && cited.kind().isRemark()) {
       remarks.put(cited, message);
     }
+    markWhatItLists(message);
     corrections.add(message);
+  }
+
+  private void markWhatItLists(Message lister) {
+    for (OtherReport other : listedBy(lister)) {
+      other
+          .at()
+          .filter(_ -> !lister.disowned())
+          .map(at -> new Report(lister.author(), at.hash()))
+          .ifPresent(report -> laterReports.put(report, other.turnedTo(lister)));
+    }
+  }
+
+  private static List<OtherReport> listedBy(Message message) {
+    return message.content().map(Content::otherReports).orElse(List.of());
+  }
+
+  /** The other reports of a laboratory's order, whether they came before this one or after. */
+  public synchronized List<OtherReport> otherReportsOf(Message message) {
+    return OtherReport.merged(
+        listedBy(message), laterReports.get(new Report(message.author(), message.hash())));
   }
 
   /** For a message that may be a version of those that are annotated. */

@@ -46,6 +46,10 @@ public sealed interface Caution {
         annotations.withdrawalOf(message).filter(by -> !by.hash().equals(message.hash()));
     withdrawal.ifPresent(by -> doubts.add(new Withdrawn(by.index(), by.atMillis())));
     annotations.successorOf(message).ifPresent(by -> doubts.add(Corrected.of(message, by)));
+    List<OtherReport> reports = annotations.otherReportsOf(message);
+    if (!reports.isEmpty()) {
+      doubts.add(new OtherReports(reports, message.conversation()));
+    }
     if (annotations.mayBeCorrected(message)) {
       doubts.add(Plain.MAY_BE_CORRECTED);
     }
@@ -183,6 +187,36 @@ public sealed interface Caution {
     @Override
     public Map<String, ConversationId> fields() {
       return otherPart.map(part -> Map.of("corrected_in", part)).orElse(Map.of());
+    }
+  }
+
+  /**
+   * A laboratory's order has these reports too, the gravest first.
+   *
+   * @param here the part that holds the marked one
+   */
+  record OtherReports(List<OtherReport> all, ConversationId here) implements Drawn {
+    @Override
+    public String phrase(LongFunction<String> time) {
+      return String.join(". ", all.stream().map(this::sentence).toList());
+    }
+
+    @Override
+    public Optional<String> brief() {
+      return all.stream().filter(OtherReport::warns).findFirst().map(it -> it.words() + ".");
+    }
+
+    private String sentence(OtherReport other) {
+      return other.words() + other.at().map(it -> ": see " + numberOf(it.place())).orElse("");
+    }
+
+    private String numberOf(Place place) {
+      return "#" + place.index() + (place.part().equals(here) ? "" : " of part " + place.part());
+    }
+
+    @Override
+    public Map<String, List<?>> fields() {
+      return Map.of("other_reports", all.stream().map(OtherReport::fields).toList());
     }
   }
 

@@ -196,6 +196,7 @@ public record Content(
   public boolean isShownInPart() {
     return extensions.stream()
         .filter(it -> it.critical() && !it.equals(WITHDRAWN))
+        .filter(it -> !it.name().equals(OtherReport.EXTENSION) || otherReports().isEmpty())
         .anyMatch(it -> !it.name().equals(Patient.EXTENSION) || patient().isEmpty());
   }
 
@@ -262,6 +263,16 @@ public record Content(
 
   public Optional<Patient> patient() {
     return extension(Patient.EXTENSION).flatMap(Patient::in);
+  }
+
+  /** Those that it lists itself. {@link Annotations#otherReportsOf} adds those posted later. */
+  public List<OtherReport> otherReports() {
+    return extension(OtherReport.EXTENSION).flatMap(OtherReport::in).orElse(List.of());
+  }
+
+  /** For a laboratory's report. Readers mark it with these, and each of these with it. */
+  public Content listing(List<OtherReport> others) {
+    return others.isEmpty() ? this : with(OtherReport.toExtension(others));
   }
 
   /**

@@ -204,6 +204,7 @@ final class Annotator {
   private static boolean bearsOnEarlier(Item item) {
     return !(item instanceof Message message)
         || Corrections.isIllegible(message)
+        || message.content().filter(it -> !it.otherReports().isEmpty()).isPresent()
         || message
             .content()
             .flatMap(Content::cites)

@@ -1,5 +1,6 @@
 package org.chainmail.device.wards;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.evidence.Beyond;
@@ -31,8 +33,12 @@ final class CorrectedMessages {
   private final List<Replaced> withdrawn = new ArrayList<>();
   private final Map<Long, Recorded> versions = new LinkedHashMap<>();
 
+  /** Each with all of its order's other reports. */
+  private final Map<Long, Recorded> reports = new LinkedHashMap<>();
+
   private final boolean hasEarlierPart;
   private long first = Long.MAX_VALUE;
+  private long last;
 
   CorrectedMessages(boolean hasEarlierPart) {
     this.hasEarlierPart = hasEarlierPart;
@@ -42,6 +48,13 @@ final class CorrectedMessages {
   void add(Message message, Annotations annotations) {
     withinRange.add(message);
     first = Math.min(first, message.index());
+    last = Math.max(last, message.index());
+    List<OtherReport> others = annotations.otherReportsOf(message);
+    annotations
+        .asRecorded(message)
+        .content()
+        .filter(_ -> !others.isEmpty())
+        .ifPresent(it -> reports.put(message.index(), new Recorded(message, it.listing(others))));
     annotations.successorOf(message).ifPresent(by -> replaced.add(new Replaced(message, by)));
     annotations.withdrawalOf(message).ifPresent(by -> withdrawn.add(new Replaced(message, by)));
     annotations
@@ -107,14 +120,23 @@ final class CorrectedMessages {
   }
 
   private Stream<Recorded> completedElsewhere() {
-    return versions.values().stream()
-        .filter(
-            it ->
-                (it.message.miscorrects() && mayCiteBeforeRange(it))
-                    || !withinRange
-                        .asRecorded(it.message)
-                        .content()
-                        .equals(Optional.of(it.content)));
+    Map<Long, Recorded> all =
+        new LinkedHashMap<>(Maps.filterValues(versions, this::keepsFromOutside));
+    all.putAll(Maps.filterValues(reports, this::isMarkedFromOutside));
+    return all.values().stream();
+  }
+
+  private boolean keepsFromOutside(Recorded version) {
+    return (version.message.miscorrects() && mayCiteBeforeRange(version))
+        || !withinRange.asRecorded(version.message).content().equals(Optional.of(version.content));
+  }
+
+  private boolean isMarkedFromOutside(Recorded report) {
+    List<OtherReport> listed = report.message.content().orElseThrow().otherReports();
+    return report.content.otherReports().stream()
+        .filter(it -> !listed.contains(it))
+        .map(it -> it.at().orElseThrow().place())
+        .anyMatch(it -> it.index() > last || !it.part().equals(report.message.conversation()));
   }
 
   private boolean mayCiteBeforeRange(Recorded version) {

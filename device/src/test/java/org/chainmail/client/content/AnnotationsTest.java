@@ -29,6 +29,8 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AnnotationsTest {
   private static final TestAuthority AUTHORITY = new TestAuthority();
@@ -57,6 +59,69 @@ class AnnotationsTest {
       assertThat(all.successorOf(last)).isEmpty();
       assertThat(all.predecessorOf(last)).contains(third);
     }
+  }
+
+  @Test
+  void onlyItsAuthorsSoundDeviceMarksAReportAndNoneIsStruckOut() {
+    ReportLabel first = new ReportLabel(ReportLabel.Status.FINAL, "2027-01-08 09:10");
+    ReportLabel second = new ReportLabel(ReportLabel.Status.CORRECTED, "2027-01-08 10:40");
+    Message old =
+        add(
+            1,
+            "lab",
+            Content.of("K: 6.4")
+                .listing(List.of(new OtherReport(first, second, false, Optional.empty()))));
+    Content next =
+        Content.of("K: 4.1")
+            .listing(
+                List.of(
+                    new OtherReport(
+                        second, first, false, Optional.of(OtherReport.Posted.of(old)))));
+    add(2, "porter", next);
+    disowning = true;
+    add(3, "lab", next);
+    disowning = false;
+    assertThat(Caveats.of(old, annotations, _ -> ""))
+        .containsExactly(
+            "The laboratory sent a CORRECTED report at 2027-01-08 10:40. It is not in this conversation");
+
+    Message corrected = add(4, "lab", next);
+
+    assertThat(Caveats.of(old, annotations, _ -> ""))
+        .containsExactly("The laboratory sent a CORRECTED report at 2027-01-08 10:40: see #4");
+    assertThat(Caveats.of(corrected, annotations, _ -> ""))
+        .containsExactly("The laboratory sent a FINAL report earlier, at 2027-01-08 09:10: see #1");
+    assertThat(annotations.successorOf(old)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FINAL, 2027-01-08 09:10, CORRECTED, 2027-01-08 10:40, false",
+    "PRELIMINARY, 2027-01-07 23:10, FINAL, 2027-01-08 10:40, false",
+    "FINAL, 2027-01-08 10:41, FINAL, 2027-01-08 10:40, true",
+    "FINAL, 2027-01-08 10:40, FINAL, 2027-01-08 10:40, true",
+    "FINAL, 2027-01-08 09:10, PRELIMINARY, 2027-01-08 10:40, true",
+    "CORRECTED, 2027-01-08 09:10, FINAL, 2027-01-08 10:40, true",
+    "CANCELLED, 2027-01-08 09:10, FINAL, 2027-01-08 10:40, true",
+    "FINAL, 2027-01-08 10:10 +0000, FINAL, 2027-01-08 10:40 +0100, true",
+    "FINAL, 2027-01-08, FINAL, 2027-01-08 10:40, true",
+    "FINAL, '', FINAL, 2027-01-08 10:40, true"
+  })
+  void aMarkWarnsUnlessTheOtherReportIsPlainlyTheEarlier(
+      ReportLabel.Status others, String then, ReportLabel.Status own, String now, boolean warns) {
+    var mark =
+        new OtherReport(
+            new ReportLabel(own, now), new ReportLabel(others, then), false, Optional.empty());
+
+    assertThat(mark.warns()).isEqualTo(warns);
+  }
+
+  @Test
+  void aListOfReportsThatDoesNotParseMarksItsMessageAsIncomplete() {
+    Message odd =
+        add(1, "lab", Content.of("K: 4.1").with(Extension.of("reports", new byte[3]).asCritical()));
+
+    assertThat(Caution.allOf(odd, annotations)).containsExactly(Caution.Plain.INCOMPLETE);
   }
 
   @Test

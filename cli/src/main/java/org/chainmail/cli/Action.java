@@ -30,6 +30,11 @@ abstract class Action implements Callable<Integer> {
     spec.commandLine().getErr().flush();
   }
 
+  /** From now on, a log that nobody reads stops nothing. */
+  final void queueErrors() {
+    Terminal.queueErrors(spec.commandLine().getErr());
+  }
+
   final ParameterException misuse(String message) {
     return new ParameterException(spec.commandLine(), message);
   }

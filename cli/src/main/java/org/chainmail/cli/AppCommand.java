@@ -28,6 +28,7 @@ final class AppCommand extends Action {
     if (port < 0 || port > 65_535 || (port != 0 && homes.size() > 1)) {
       throw misuse("--port is a number up to 65535, and goes with a single --home");
     }
+    queueErrors();
     try (Closer open = Closer.create()) {
       for (Path home : homes) {
         AppServer page = AppServer.start(HomeOption.builder(home), home, port);

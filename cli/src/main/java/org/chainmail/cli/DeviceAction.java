@@ -61,6 +61,10 @@ abstract class DeviceAction extends Action {
   /** Before the device is opened, which may take a passphrase or a sign-in. */
   void checkUsage() {}
 
+  boolean runsForLong() {
+    return false;
+  }
+
   /** Whether the command has work to do before anything in the outbox may leave. */
   boolean opensOffline() {
     return false;
@@ -76,6 +80,9 @@ abstract class DeviceAction extends Action {
             ? home.open(opensOffline())
             : HospitalPage.at(shared).openAtSharedPc(this::tell)) {
       device = opened;
+      if (runsForLong()) {
+        queueErrors();
+      }
       Set<String> told = ConcurrentHashMap.newKeySet();
       Consumer<Notice> once =
           notice -> {

@@ -3,9 +3,6 @@ package org.chainmail.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.Charset;
@@ -18,8 +15,11 @@ import org.chainmail.connectors.hl7.Hl7Message;
 import org.chainmail.connectors.hl7.MllpServer;
 import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.connectors.hl7.ResultPoster;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.QueuedLog;
 import org.chainmail.wire.transport.PublicTls;
+import org.chainmail.wire.transport.Tls;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -68,6 +68,11 @@ final class Hl7Command extends DeviceAction {
   @Nullable Path senders;
 
   @Override
+  boolean runsForLong() {
+    return true;
+  }
+
+  @Override
   void checkUsage() {
     if (to == null && routesFile == null) {
       throw misuse("Say where results go, with --to or --routes.");
@@ -86,7 +91,17 @@ final class Hl7Command extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    Optional<SslContext> tls = tls();
+    Terminal.queue(
+        out(),
+        bytes ->
+            json
+                ? new JsonObject().put("event", "dropped").put("bytes", bytes).toString()
+                : QueuedLog.noticeOf(bytes));
+    if (device.level().get().isBelow(Level.FOUR)) {
+      tell(
+          "Until the hospital is at level 4, any device of 0.6.0 shows reports without their marks.");
+    }
+    Optional<Tls> tls = tls();
     DeviceChat chat = new DeviceChat(device, patience);
     WardRoutes routes =
         new WardRoutes(this, chat, Optional.ofNullable(routesFile), Optional.ofNullable(to));
@@ -138,7 +153,7 @@ final class Hl7Command extends DeviceAction {
     }
   }
 
-  private synchronized void note(Hl7Message message, String event, @Nullable String why) {
+  private void note(Hl7Message message, String event, @Nullable String why) {
     print(
         "%s: %s%s".formatted(message.controlId(), event, why == null ? "" : ", because " + why),
         new JsonObject()
@@ -147,19 +162,9 @@ final class Hl7Command extends DeviceAction {
             .put("text", why));
   }
 
-  private Optional<SslContext> tls() throws IOException {
-    if (certificate == null || key == null || senders == null) {
-      return Optional.empty();
-    }
-    var _ = new PublicTls(certificate, key); // It names what is wrong with the pair.
-    try {
-      return Optional.of(
-          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-              .trustManager(senders.toFile())
-              .clientAuth(ClientAuth.REQUIRE)
-              .build());
-    } catch (IllegalArgumentException e) {
-      throw new IOException(senders + " must hold certificates in PEM.", e);
-    }
+  private Optional<Tls> tls() throws IOException {
+    return certificate == null || key == null || senders == null
+        ? Optional.empty()
+        : Optional.of(new PublicTls(certificate, key, Optional.of(senders)));
   }
 }

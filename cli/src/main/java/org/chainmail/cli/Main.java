@@ -1,14 +1,9 @@
 package org.chainmail.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Utf8;
 import com.google.common.net.HostAndPort;
-import java.io.BufferedWriter;
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +97,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    PrintWriter err = terminal(FileDescriptor.err);
+    PrintWriter err = new Terminal(FileDescriptor.err);
     if (wereMangled(args)) {
       err.println("chainmail: an argument is not UTF-8. Set your terminal to UTF-8 and try again.");
       err.flush();
@@ -114,7 +109,7 @@ public final class Main {
       err.println("chainmail: " + e.getMessage()); // Some commands need no such library.
       err.flush();
     }
-    System.exit(run(terminal(FileDescriptor.out), err, args));
+    System.exit(run(new Terminal(FileDescriptor.out), err, args));
   }
 
   static int run(PrintWriter out, PrintWriter err, String... args) {
@@ -180,12 +175,6 @@ public final class Main {
     } catch (IOException e) {
       return false; // Only Linux shows the original bytes.
     }
-  }
-
-  private static PrintWriter terminal(FileDescriptor stream) {
-    return new PrintWriter(
-        new SafeWriter(
-            new BufferedWriter(new OutputStreamWriter(new FileOutputStream(stream), UTF_8))));
   }
 
   static final class Version implements IVersionProvider {

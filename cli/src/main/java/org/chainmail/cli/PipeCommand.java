@@ -76,6 +76,11 @@ final class PipeCommand extends DeviceAction {
   }
 
   @Override
+  boolean runsForLong() {
+    return true;
+  }
+
+  @Override
   int run(Device device) throws Exception {
     device.listen(
         new DeviceListener() {

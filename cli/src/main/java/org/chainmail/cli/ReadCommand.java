@@ -44,6 +44,11 @@ final class ReadCommand extends DeviceAction {
   private @Nullable LaterNumbers laterNumbers;
 
   @Override
+  boolean runsForLong() {
+    return follow;
+  }
+
+  @Override
   int run(Device device) throws Exception {
     if ((last != null && last < 0) || (from != null && from < 0)) {
       throw misuse("--last and --from cannot be negative");

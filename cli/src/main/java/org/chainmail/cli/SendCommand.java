@@ -111,6 +111,11 @@ final class SendCommand extends DeviceAction {
   private @Nullable ConversationId lastSavedIn;
 
   @Override
+  boolean runsForLong() {
+    return text.equals("-");
+  }
+
+  @Override
   int run(Device device) throws Exception {
     if (text.matches("--?[a-zA-Z][\\w-]*(=.*)?")
         && !spec.commandLine().getParseResult().originalArgs().contains("--")) {

@@ -32,6 +32,10 @@ final class Hl7Listener implements AutoCloseable {
   }
 
   String send(String message) {
+    return send(message, port, folder);
+  }
+
+  static String send(String message, int port, Path folder) {
     return new Typed(new ProcessBuilder("/usr/bin/python3", "-c", CLIENT, "" + port), folder)
         .input(message.getBytes(UTF_8))
         .succeeds()

@@ -10,10 +10,11 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
 /**
- * A server's standard error, which one thread of its own writes out. If whatever collects the log
- * stops reading, lines are dropped and counted, and no other thread waits. Thread-safe.
+ * A long-running program's log, which one thread of its own writes out. If whatever collects the
+ * log stops reading, lines are dropped and counted, and no other thread waits. Thread-safe.
  */
 public final class QueuedLog extends OutputStream {
   private static final int MOST_BYTES = 4 << 20;
@@ -22,19 +23,40 @@ public final class QueuedLog extends OutputStream {
   private static final QueuedLog STANDARD_ERROR = new QueuedLog(System.err);
 
   private final OutputStream out;
+  private final LongFunction<String> notice;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private int waitingBytes;
   private long droppedBytes;
 
   QueuedLog(OutputStream out) {
+    this(out, QueuedLog::noticeOf);
+  }
+
+  private QueuedLog(OutputStream out, LongFunction<String> notice) {
     this.out = out;
+    this.notice = notice;
     Thread.ofPlatform().daemon().name("log-writer").start(this::writeOut);
   }
 
   /** Takes the place of standard error. */
   public static void install() {
     System.setErr(new PrintStream(STANDARD_ERROR, true, UTF_8));
-    Runtime.getRuntime().addShutdownHook(new Thread(QueuedLog::beforeExit, "log-drain"));
+    STANDARD_ERROR.drainAtExit();
+  }
+
+  /** For a log on another stream. {@code notice} words how many bytes were dropped. */
+  public static QueuedLog over(OutputStream out, LongFunction<String> notice) {
+    QueuedLog log = new QueuedLog(out, notice);
+    log.drainAtExit();
+    return log;
+  }
+
+  public static String noticeOf(long droppedBytes) {
+    return droppedBytes + " bytes of this log were dropped, because it was not being read";
+  }
+
+  private void drainAtExit() {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(LAST_WORDS), "log-drain"));
   }
 
   /** Waits, briefly, until all that has been logged is written. */
@@ -89,13 +111,10 @@ public final class QueuedLog extends OutputStream {
     if (!waiting.isEmpty()) {
       return waiting.remove();
     }
-    byte[] notice =
-        "%n%d bytes of this log were dropped, because it was not being read%n"
-            .formatted(droppedBytes)
-            .getBytes(UTF_8);
+    byte[] line = "%n%s%n".formatted(notice.apply(droppedBytes)).getBytes(UTF_8);
     droppedBytes = 0;
-    waitingBytes += notice.length;
-    return notice;
+    waitingBytes += line.length;
+    return line;
   }
 
   private synchronized void onWritten(int bytes) {

@@ -21,7 +21,6 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.chainmail.wire.transport.Tls;
 
 /** Takes messages framed by MLLP, and answers each connection's one at a time, in order. */
 public final class MllpServer implements AutoCloseable {
@@ -62,7 +62,7 @@ public final class MllpServer implements AutoCloseable {
   }
 
   /** Without TLS, only on loopback. */
-  public InetSocketAddress listen(int port, Optional<SslContext> tls) throws IOException {
+  public InetSocketAddress listen(int port, Optional<Tls> tls) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -20,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The hospital's ordinary TLS certificate, for browsers. Its files are read again when they change,
- * so a renewal needs no restart. Thread-safe.
+ * The hospital's ordinary TLS certificate, for browsers and other systems. Its files are read again
+ * when they change, so a renewal needs no restart. Thread-safe.
  */
 public final class PublicTls implements Tls {
   public static final String CERTIFICATE = "browser_certificate";
@@ -31,11 +32,18 @@ public final class PublicTls implements Tls {
 
   private final Path certificate;
   private final Path key;
+  private final Optional<Path> clients;
   private List<FileTime> seen;
   private SslContext context;
 
   /** Both files are PEM: the whole chain, and an unencrypted key. */
   public PublicTls(Path certificate, Path key) throws IOException {
+    this(certificate, key, Optional.empty());
+  }
+
+  /** With {@code clients}, each must show a certificate that is in that file, or signed by one. */
+  public PublicTls(Path certificate, Path key, Optional<Path> clients) throws IOException {
+    this.clients = clients;
     this.certificate = certificate;
     this.key = key;
     seen = modified();
@@ -68,7 +76,7 @@ public final class PublicTls implements Tls {
       try {
         context = read();
       } catch (IOException e) {
-        LOG.warn("Browsers still get the earlier certificate: {}", e.getMessage());
+        LOG.warn("The earlier certificate stays in use: {}", e.getMessage());
       }
     }
     return context;
@@ -76,7 +84,10 @@ public final class PublicTls implements Tls {
 
   private List<FileTime> modified() {
     try {
-      return List.of(Files.getLastModifiedTime(certificate), Files.getLastModifiedTime(key));
+      return List.of(
+          Files.getLastModifiedTime(certificate),
+          Files.getLastModifiedTime(key),
+          Files.getLastModifiedTime(clients.orElse(key)));
     } catch (IOException e) {
       return List.of(); // Reading them will say what is wrong.
     }
@@ -89,12 +100,24 @@ public final class PublicTls implements Tls {
       if (!completesAHandshake(read)) {
         throw new IOException("%s is not the key of %s".formatted(key, certificate));
       }
-      return read;
+      return clients.isPresent() ? requiring(clients.get()) : read;
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new IOException(
           "%s and %s must be a PEM certificate chain and its unencrypted key (%s)"
               .formatted(certificate, key, Throwables.getRootCause(e).getMessage()),
           e);
+    }
+  }
+
+  /** It also takes TLS 1.2, which is all that many interface engines have. */
+  private SslContext requiring(Path listed) throws IOException {
+    try {
+      return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+          .trustManager(listed.toFile())
+          .clientAuth(ClientAuth.REQUIRE)
+          .build();
+    } catch (IllegalArgumentException e) {
+      throw new IOException(listed + " must hold certificates in PEM.", e);
     }
   }
 

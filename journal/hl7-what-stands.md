@@ -1,5 +1,7 @@
 # Which laboratory result stands
 
+This design has been [replaced](hl7-guesses-nothing.md).
+
 ## Problem
 
 With an independent client, the listener of 0.5.0 answered AA and then lost or misreported results in over twenty ways (`bug-hl7-*`). There were three causes. It guessed one earlier message for each report to replace.

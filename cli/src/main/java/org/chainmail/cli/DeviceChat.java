@@ -22,6 +22,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Reading;
@@ -63,22 +64,14 @@ record DeviceChat(Device device, Duration patience) implements Chat {
       }
 
       @Override
-      public void save(
-          SendId send, String text, Patient patient, boolean urgent, Optional<Place> corrects)
+      public void save(SendId send, Content report, Patient patient)
           throws Rejection, InterruptedException {
         Optional<Patient> wards =
             DeviceAction.stored(Successors.onFrom(device, newest).getLast())
                 .flatMap(it -> Patient.inTitle(it.title()));
-        Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
-        if (wards.isPresent()) {
-          content = content.about(patient);
-        }
-        if (corrects.isPresent()) {
-          content = content.correcting(standingFor(messageAt(corrects.get(), _ -> true)));
-        }
         // One that names its patient is right under any title.
         send(
-            content,
+            wards.isPresent() ? report.about(patient) : report,
             wards.isPresent() ? newest : newest.requiring(new Condition.About(wards)),
             send);
       }
@@ -108,13 +101,8 @@ record DeviceChat(Device device, Duration patience) implements Chat {
       case Outcome.Saved saved -> {
         Place place = new Place(saved.receipt().conversation(), saved.index());
         Message message = messageAt(place, saved.hash()::equals);
-        Message standing = standingFor(message);
-        boolean isWithdrawn = standing.content().filter(Content::isWithdrawn).isPresent();
         yield new Fate.Saved(
-            place,
-            message.writtenAtMillis(),
-            message.content().map(Content::text).filter(_ -> !isWithdrawn),
-            postOf(standing).filter(_ -> !standing.hash().equals(message.hash())));
+            message.content().map(Content::text).orElse(""), postOf(standingFor(message)));
       }
     };
   }
@@ -173,7 +161,7 @@ record DeviceChat(Device device, Duration patience) implements Chat {
   private static Optional<Post> postOf(Message own) {
     return own.content()
         .filter(it -> !it.isWithdrawn() && !it.isRemark())
-        .map(it -> new Post(Place.of(own), own.letter().orElseThrow().id(), it.text()));
+        .map(it -> new Post(OtherReport.Posted.of(own), own.letter().orElseThrow().id(), it));
   }
 
   @Override

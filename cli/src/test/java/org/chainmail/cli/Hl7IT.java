@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +47,7 @@ class Hl7IT extends SharedWard {
   }
 
   @Test
-  void aCriticalResultCallsOnceThroughACrashAndItsCorrectionHidesNothingElse() {
+  void aCriticalResultCallsOnceThroughACrashAndItsCorrectionMarksItInEveryReader() {
     listen("--to", chat);
     String first = result("1", "7N", POTASSIUM, SODIUM);
     assertThat(send(first)).contains("MSA|AA|1");
@@ -59,17 +60,28 @@ class Hl7IT extends SharedWard {
 
     List<JsonNode> read = ward.read("alice", chat);
     assertThat(read).hasSize(2);
-    assertThat(read.getFirst().get("urgent").asBoolean()).isTrue();
-    assertThat(read.getFirst().get("corrected_by")).isEqualTo(read.getLast().get("index"));
+    assertThat(read)
+        .allMatch(it -> it.get("urgent").asBoolean() && it.get("corrected_by").isNull());
+    assertThat(read.getFirst().get("body").asText()).contains("Potassium: 6.4", "Sodium: 139");
     assertThat(read.getLast().get("body").asText())
-        .containsSubsequence("CORRECTED", "Potassium: 4.1", "earlier report", "Sodium: 139")
-        .doesNotContain("6.4");
+        .containsSubsequence("CORRECTED", "Potassium: 4.1");
+    assertThat(read).map(Hl7IT::marksOn).containsExactly("corrected #2", "final #1");
+    String mark = "The laboratory sent a CORRECTED report at 2027-01-08 09:15: see #2";
+    assertThat(ward.as("alice", "read", chat).succeeds().out()).containsSubsequence(mark, "6.4");
+    Typed pipe =
+        ward.as("alice", "pipe")
+            .input(List.of("{\"op\":\"follow\",\"conversation\":\"" + chat + "\",\"from\":0}"));
+    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("4.1"));
+    assertThat(pipe.lines())
+        .filteredOn(it -> it.has("body") && it.get("conversation").asText().equals(chat))
+        .map(Hl7IT::marksOn)
+        .containsExactly("corrected #2", "final #1");
     assertThat(listener.command.out() + listener.command.err())
         .doesNotContain("Okafor", "Potassium");
   }
 
   @Test
-  void aFinalResultReplacesAPreliminaryOneButNoOtherFinalOne() {
+  void eachReportOfAnOrderIsMarkedWithAllTheOthers() {
     listen("--to", chat);
     send(result("1", "7N", SODIUM.replace("|F", "|P")));
     send(result("2", "7N", SODIUM, POTASSIUM));
@@ -77,8 +89,11 @@ class Hl7IT extends SharedWard {
 
     List<JsonNode> read = ward.read("alice", chat);
     assertThat(read)
-        .map(it -> it.get("kind").asText() + " " + it.get("urgent"))
-        .containsExactly("message false", "correction true", "message false");
+        .map(it -> it.get("urgent") + " " + marksOn(it))
+        .containsExactly(
+            "false final #3, final #2",
+            "true final #3, preliminary #1",
+            "true final #2, preliminary #1");
   }
 
   @Test
@@ -93,7 +108,12 @@ class Hl7IT extends SharedWard {
     Files.writeString(routes, "ICU = 'ICU registrar'\n", StandardOpenOption.APPEND);
     assertThat(send(moved)).contains("MSA|AA|2");
 
-    assertThat(ward.read("alice", chat).getFirst().get("corrected_by").isNumber()).isTrue();
+    assertThat(ward.read("alice", chat))
+        .map(Hl7IT::marksOn)
+        .containsExactly("corrected #2", "final #1");
+    assertThat(ward.read("alice", "ICU registrar"))
+        .map(Hl7IT::marksOn)
+        .containsExactly("final #null");
     assertThat(Ward.texts(ward.read("alice", "ICU registrar")))
         .singleElement()
         .asString()
@@ -115,8 +135,8 @@ class Hl7IT extends SharedWard {
 
     both.forEach(it -> await().atMost(Typed.PATIENCE).until(() -> send(it).contains("MSA|AA")));
     assertThat(ward.read("alice", chat))
-        .map(it -> it.get("kind").asText())
-        .containsExactly("message", "correction");
+        .map(Hl7IT::marksOn)
+        .containsExactly("corrected #2", "final #1");
   }
 
   @Test
@@ -156,7 +176,7 @@ class Hl7IT extends SharedWard {
   }
 
   @Test
-  void aCorrectionPutsInDoubtWhatWasPostedSinceTheFolderWasCopied() {
+  void aCorrectionMarksWhatWasPostedSinceTheFolderWasCopied() {
     ward.as("lab", "read", chat).succeeds();
     String home = ward.home("lab").toString();
     run("cp", "-a", home, home + ".copy");
@@ -170,11 +190,8 @@ class Hl7IT extends SharedWard {
     assertThat(send(result("2", "7N", CORRECTION).replace("A1002", "B7"))).contains("MSA|AA|2");
 
     assertThat(ward.read("alice", chat))
-        .filteredOn(it -> it.get("corrected_by").isNull())
-        .map(it -> it.get("body").asText())
-        .hasSize(2)
-        .allMatch(it -> it.contains("may have been replaced"))
-        .anyMatch(it -> it.contains("Potassium: 4.1"));
+        .map(Hl7IT::marksOn)
+        .containsExactly("corrected #2", "final #1");
   }
 
   @Test
@@ -201,23 +218,51 @@ class Hl7IT extends SharedWard {
 
   @Test
   void overTlsOnlyAListedSenderIsHeard() {
-    for (String name : List.of("server", "sender", "stranger")) {
-      openssl(
-              "req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem"
-                  .formatted(name))
-          .succeeds();
-    }
-    listen(
-        "--to=" + chat,
-        "--tls-certificate=server.pem",
-        "--tls-key=server.key",
-        "--tls-senders=sender.pem");
+    listenOverTls();
 
     var _ = sendOverTls("stranger", result("1", "7N", POTASSIUM)).exitStatus();
     Typed sender = sendOverTls("sender", result("2", "7N", SODIUM));
 
     await().atMost(Typed.PATIENCE).until(() -> sender.out().contains("MSA|AA|2"));
     assertThat(Ward.texts(ward.read("alice", chat))).singleElement().asString().contains("Sodium");
+  }
+
+  @Test
+  void renewedCertificatesAreUsedWithNoRestart() {
+    listenOverTls();
+
+    List.of("server", "sender").forEach(Hl7IT::certify);
+    Typed sender = sendOverTls("sender", result("1", "7N", SODIUM));
+
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(() -> sender.out().contains("MSA") || sender.err().contains("error"));
+    assertThat(sender.out()).as(sender.err()).contains("MSA|AA|1");
+  }
+
+  /** Each other report's status and index. */
+  static String marksOn(JsonNode message) {
+    return message
+        .path("other_reports")
+        .valueStream()
+        .map(it -> it.get("status").asText() + " #" + it.get("index"))
+        .collect(Collectors.joining(", "));
+  }
+
+  private void listenOverTls() {
+    List.of("server", "sender", "stranger").forEach(Hl7IT::certify);
+    listen(
+        "--to=" + chat,
+        "--tls-certificate=server.pem",
+        "--tls-key=server.key",
+        "--tls-senders=sender.pem");
+  }
+
+  private static void certify(String name) {
+    openssl(
+            "req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem"
+                .formatted(name))
+        .succeeds();
   }
 
   private void listen(String... options) {
@@ -242,7 +287,7 @@ class Hl7IT extends SharedWard {
 
   private Typed sendOverTls(String as, String message) {
     return openssl(
-            "s_client -quiet -connect 127.0.0.1:%d -cert %s.pem -key %s.key"
+            "s_client -quiet -tls1_2 -CAfile server.pem -verify_return_error -connect 127.0.0.1:%d -cert %s.pem -key %s.key"
                 .formatted(listener.port, as, as))
         .input(("\u000b" + message + "\u001c\r").getBytes(UTF_8));
   }

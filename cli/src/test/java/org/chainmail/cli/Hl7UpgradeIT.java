@@ -2,70 +2,123 @@ package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * What the listener of 0.5.0 posted is neither posted again nor left standing when it is corrected.
- */
+/** What an earlier release's listener posted is not posted again, and gets its marks. */
 @Tag("release")
 class Hl7UpgradeIT {
   @TempDir Path folder;
 
-  @Test
-  void aCorrectionReachesEveryMessageOfTheOldListener() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0", "0.6.0"})
+  void aCorrectionMarksEveryMessageOfTheOldListener(String release) throws IOException {
     String potassium =
         result(1, "NTE|1||Haemolysed\rOBX|1|NM|K||6.9|||HH|||F\rOBX|2|NM|UREA||7||||||F");
     String sodium =
         result(
             2,
             "OBX|1|NM|NA||131|mmol/L^millimoles^L|||||F\rOBX|2|NM|G||5||||||F\rOBX|3|NM|G||25||||||F\rOBX|4|NM|CL||99||||||F\rOBX|5|NM|CA||||||||I");
+    // The old listener posts by this computer's clock, and the laboratory's may differ.
     String correction =
         result(3, "OBX|1|NM|K||4.1||||||C\rOBX|2|NM|NA||137||||||C\rOBX|3|NM|G||6||||||C")
-            // Only one that is dated after the old listener posted is certainly the newer.
-            .replace("202701080903", "299901080903");
+            .replace("202701080903", "202001080903");
     try (Ward next = new Ward(folder)) {
-      Ward old = next.onRelease("0.5.0");
+      Ward old = next.onRelease(release);
       old.up("--nodes=1");
       old.enroll("alice", "lab");
       String chat = old.create("alice", "Ward 7", "lab");
       try (var listener = new Hl7Listener(old, folder, "--to", chat)) {
-        assertThat(List.of(potassium, sodium))
+        assertThat(List.of(potassium, sodium, culture(4, "F", "E. coli") + sensitivities("C1")))
             .map(listener::send)
             .allMatch(it -> it.contains("MSA|AA"));
       }
+      old.onCluster("down").succeeds();
+      next.onCluster("up", "--detach", "--no-demo").succeeds();
 
       try (var listener = new Hl7Listener(next, folder, "--to", chat)) {
         assertThat(listener.send(sodium.replace("131", "13"))).contains("MSA|AE");
-        assertThat(List.of(sodium, correction, potassium))
+        assertThat(List.of(sodium, correction, potassium, culture(5, "C", "Klebsiella")))
             .map(listener::send)
             .allMatch(it -> it.contains("MSA|AA"));
       }
 
-      assertThat(next.read("alice", chat))
-          .hasSize(4)
-          .filteredOn(it -> !it.hasNonNull("corrected_by"))
-          .map(it -> it.get("body").asText())
-          .satisfiesExactlyInAnyOrder(
-              it ->
-                  assertThat(it)
-                      .containsSubsequence("K: 4.1", "Haemolysed", "UREA: 7")
-                      .doesNotContain("6.9"),
-              it ->
-                  assertThat(it)
-                      .containsSubsequence("NA: 137", "G: 25", "ASK THE LAB")
-                      .doesNotContain("131"));
+      List<JsonNode> read = next.read("alice", chat);
+      assertThat(read).noneMatch(it -> it.hasNonNull("corrected_by"));
+      assertThat(read.getFirst().get("body").asText()).contains("Haemolysed", "K: 6.9", "UREA: 7");
+      assertThat(read.get(3).get("body").asText()).contains("AMX: S");
+      assertThat(read)
+          .map(Hl7IT::marksOn)
+          .satisfiesExactly(
+              it -> assertThat(it).isEqualTo("corrected #5"),
+              it -> assertThat(it).isEqualTo("corrected #5"),
+              it -> assertThat(it).isEqualTo("corrected #6"),
+              it -> assertThat(it).isEqualTo("corrected #6"),
+              it -> assertThat(it).contains("#1", "#2"),
+              it -> assertThat(it).contains("#3", "#4"));
 
       String icu = next.create("alice", "ICU", "lab");
       try (var listener = new Hl7Listener(next, folder, "--to", icu)) {
         assertThat(listener.send(result(0, "OBX|1|NM|CL||90||||||P"))).contains("MSA|AA");
       }
-      assertThat(Ward.texts(next.read("alice", icu))).anyMatch(it -> it.contains("CL: 99"));
+      assertThat(Hl7IT.marksOn(next.read("alice", icu).getFirst())).startsWith("corrected #null");
+      assertThat(Hl7IT.marksOn(next.read("alice", chat).get(1))).contains("preliminary #7");
     }
+  }
+
+  @Test
+  void whatRelease060StruckOutOrLeftUnlinkedIsMarkedWhereItStands() throws IOException {
+    try (Ward next = new Ward(folder)) {
+      Ward old = next.onRelease("0.6.0");
+      old.up("--nodes=1");
+      old.enroll("alice", "lab");
+      String chat = old.create("alice", "Ward 7", "lab");
+      try (var listener = new Hl7Listener(old, folder, "--to", chat)) {
+        assertThat(
+                List.of(
+                    result(1, "OBX|1|NM|K||6.9||||||F"),
+                    result(2, "OBX|1|NM|K||4.1||||||C"),
+                    culture(3, "F", "E. coli")
+                        + sensitivities("S1").replace("^C1", "")
+                        + sensitivities("S2")))
+            .map(listener::send)
+            .allMatch(it -> it.contains("MSA|AA"));
+      }
+
+      try (var listener = new Hl7Listener(next, folder, "--to", chat)) {
+        assertThat(List.of(result(4, "OBX|1|NM|K||4.1||||||W"), culture(5, "C", "Klebsiella")))
+            .map(listener::send)
+            .allMatch(it -> it.contains("MSA|AA"));
+      }
+
+      assertThat(next.read("alice", chat))
+          .map(Hl7IT::marksOn)
+          .containsExactly(
+              "",
+              "withdrawn #6",
+              "corrected #7",
+              "corrected #7",
+              "corrected #7",
+              "corrected #2",
+              "unstated #5, unstated #4, unstated #3");
+    }
+  }
+
+  private static String culture(int minute, String status, String organism) {
+    return result(minute, "OBX|1|ST|ORG|1|%s||||||%s".formatted(organism, status))
+        .replace("A1|UE", "C1|Culture");
+  }
+
+  private static String sensitivities(String number) {
+    return "OBR|2||%s|Sensitivities%sF|ORG^1^E. coli|||^C1\rOBX|1|ST|AMX||S||||||F\r"
+        .formatted(number, "|".repeat(21));
   }
 
   private static String result(int minute, String segments) {

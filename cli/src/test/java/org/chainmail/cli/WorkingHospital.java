@@ -196,7 +196,10 @@ abstract class WorkingHospital extends RecordedHospital {
             it -> assertThat(it).contains("NA: 131"),
             it -> assertThat(it).contains("CA: 2.31"),
             it -> assertThat(it).contains("NA: 137"));
-    assertThat(results.getFirst().get("corrected_by").asInt()).isEqualTo(2);
+    assertThat(results).map(it -> it.path("corrected_by").asInt()).containsExactly(2, 0, 0, 0, 0);
+    assertThat(results)
+        .map(Hl7IT::marksOn)
+        .containsExactly("", "", "corrected #5", "", "unstated #3");
   }
 
   boolean sendBehindTheTagLands() {

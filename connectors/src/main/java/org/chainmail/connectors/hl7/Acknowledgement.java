@@ -2,8 +2,6 @@ package org.chainmail.connectors.hl7;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import ca.uhn.hl7v2.parser.DefaultEscaping;
-import ca.uhn.hl7v2.parser.EncodingCharacters;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -43,7 +41,11 @@ final class Acknowledgement {
   }
 
   private static String escaped(String text) {
-    return new DefaultEscaping()
-        .escape(text.replaceAll("\\p{Cntrl}", " "), EncodingCharacters.defaultInstance());
+    return text.replaceAll("\\p{Cntrl}", " ")
+        .replace("\\", "\\E\\")
+        .replace("|", "\\F\\")
+        .replace("^", "\\S\\")
+        .replace("&", "\\T\\")
+        .replace("~", "\\R\\");
   }
 }

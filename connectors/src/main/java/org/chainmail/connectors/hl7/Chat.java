@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
@@ -21,8 +23,7 @@ public interface Chat {
      *
      * @param patient its tag, where it would otherwise be read under the conversation's
      */
-    void save(SendId send, String text, Patient patient, boolean urgent, Optional<Place> corrects)
-        throws Rejection, InterruptedException;
+    void save(SendId send, Content content, Patient patient) throws Rejection, InterruptedException;
 
     /** Fails if nobody else can receive what is saved there. */
     void requireReaders() throws Rejection, InterruptedException;
@@ -40,15 +41,22 @@ public interface Chat {
     /**
      * It has a receipt.
      *
-     * @param text empty if it has been erased or withdrawn
-     * @param correction the later version that stands for it
+     * @param text as it was written. Empty if it has been erased
+     * @param standing itself, or its newest version. Empty if it has been erased or withdrawn
      */
-    record Saved(Place place, long writtenMillis, Optional<String> text, Optional<Post> correction)
-        implements Fate {}
+    record Saved(String text, Optional<Post> standing) implements Fate {}
   }
 
   /** A message of the bot's own, from any of its devices. */
-  record Post(Place place, SendId send, String text) {}
+  record Post(OtherReport.Posted at, SendId send, Content content) {
+    String text() {
+      return content.text();
+    }
+
+    boolean lists(Post other) {
+      return content.otherReports().stream().anyMatch(it -> it.at().equals(Optional.of(other.at)));
+    }
+  }
 
   /** Gives those that it has not before, and fails unless it got to the end of every ward. */
   void readOwn(Consumer<List<Post>> taker) throws Rejection, InterruptedException;

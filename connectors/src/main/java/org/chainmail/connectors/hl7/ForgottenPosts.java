@@ -1,19 +1,15 @@
 package org.chainmail.connectors.hl7;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.chainmail.client.content.Place;
 import org.chainmail.connectors.hl7.Chat.Post;
@@ -22,16 +18,12 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 
 /**
- * The results that the bot has posted and its {@link Ledger} lacks, as after its folder was put
- * back. Their words do not show their codes or which came first, so they are put in doubt and never
- * struck out. Thread-safe.
+ * The reports that the bot has posted and its {@link Ledger} lacks: those of release 0.5.0, and
+ * those since the copy that its folder was put back from. Their headings tell their orders.
+ * Thread-safe.
  */
 public final class ForgottenPosts {
-  static final String IN_DOUBT =
-      "  These results may have been replaced. ASK THE LABORATORY which stand.";
-
   private static final Duration BRIEFLY = Duration.ofSeconds(5);
-  private static final Pattern VOIDED = Pattern.compile("^[A-Z ]+, ");
 
   private final Chat chat;
   private final CountDownLatch searched = new CountDownLatch(1);
@@ -51,17 +43,19 @@ public final class ForgottenPosts {
   }
 
   /** Gives whether every ward has been searched. */
-  boolean awaitSearch(Report arriving) throws InterruptedException {
-    Duration limit = arriving.facts().revises() ? patience : Comparators.min(patience, BRIEFLY);
+  boolean awaitSearch(boolean isForARevision) throws InterruptedException {
+    Duration limit = isForARevision ? patience : Comparators.min(patience, BRIEFLY);
     return searched.await(startNanos + limit.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private void file(List<Post> posts) {
     Map<String, Set<Place>> filed = new LinkedHashMap<>();
     for (Post post : posts) {
-      if (isForgotten(post)) {
+      if (!Ledger.hasNoted(chat, post.send())) {
         for (String key : Heading.of(post.text()).keys()) {
-          filed.computeIfAbsent(key, _ -> new LinkedHashSet<>(filedUnder(key))).add(post.place());
+          filed
+              .computeIfAbsent(key, _ -> new LinkedHashSet<>(filedUnder(key)))
+              .add(post.at().place());
         }
       }
     }
@@ -76,19 +70,17 @@ public final class ForgottenPosts {
     chat.putNotes(notes);
   }
 
-  boolean isForgotten(Post post) {
-    return !Ledger.hasNoted(chat, post.send());
-  }
-
-  /** Those that stand, and may be of the order that has that text. */
-  List<Post> near(Order order, String text) throws Rejection, InterruptedException {
+  /** The versions that stand. */
+  List<Post> ofTheOrderOf(Received report) throws Rejection, InterruptedException {
     List<Post> found = new ArrayList<>();
     for (Place place :
-        Stream.concat(order.keys().stream(), Heading.of(text).keys().stream())
+        Stream.concat(report.order().keys().stream(), Heading.of(report.text()).keys().stream())
             .flatMap(key -> filedUnder(key).stream())
             .distinct()
             .toList()) {
-      chat.standingFor(place).filter(this::isForgotten).ifPresent(found::add);
+      chat.standingFor(place)
+          .filter(it -> !found.contains(it) && Heading.of(it.text()).mayBeOf(report.order()))
+          .ifPresent(found::add);
     }
     return found;
   }
@@ -106,70 +98,5 @@ public final class ForgottenPosts {
 
   private static String noteOf(String key) {
     return "hl7.forgotten." + Names.hashOf(key);
-  }
-
-  /** Whether either may be meant to replace something in the other. */
-  static boolean conflicts(Post post, Report report, Map<Piece, String> words) {
-    Piece patient = new Piece(report.id(), Piece.PATIENT);
-    if (!words.containsKey(patient) || post.text().endsWith(Draft.EMPTIED)) {
-      return false;
-    }
-    Heading own = Heading.of(words.get(patient) + "\n" + words.get(patient.beside(Piece.TITLE)));
-    Heading other = Heading.of(post.text());
-    Order order = report.facts().order();
-    if (own.isTest() != other.isTest()
-        || !(own.number().isEmpty()
-            || other.number().isEmpty()
-            || order.filler().and(order.placer()).has(other.number()))) {
-      return false;
-    }
-    List<String> lines =
-        Splitter.on('\n').splitToStream(post.text()).map(ResultReader::readingIn).toList();
-    List<String> alike =
-        Standing.resultsOf(report).stream()
-            .flatMap(it -> Optional.ofNullable(words.get(it)).stream())
-            .filter(it -> lines.stream().anyMatch(line -> haveOneName(it, line)))
-            .toList();
-    boolean isSameTest = own.test().equals(other.test());
-    if (report.facts().revises()) {
-      return isSameTest || !alike.isEmpty();
-    }
-    return isSameTest
-        && (own.taken().isEmpty() || other.taken().isEmpty() || own.taken().equals(other.taken()))
-        && !areRepeatedIn(lines, alike);
-  }
-
-  /** Results of one name must keep their order, since nothing else here tells them apart. */
-  private static boolean areRepeatedIn(List<String> lines, List<String> results) {
-    Map<String, Integer> next = new HashMap<>();
-    for (String result : results) {
-      String name = result.substring(0, result.indexOf(": "));
-      for (String line : ResultReader.readingIn(result).lines().toList()) {
-        int from = next.getOrDefault(name, 0);
-        int skipped = lines.subList(from, lines.size()).indexOf(line);
-        if (skipped < 0) {
-          return false;
-        }
-        next.put(name, from + skipped + 1);
-      }
-    }
-    return true;
-  }
-
-  private static boolean haveOneName(String result, String line) {
-    String bare = VOIDED.matcher(result).replaceFirst("");
-    int colon = bare.indexOf(": ");
-    return colon > 0
-        && VOIDED.matcher(line).replaceFirst("").startsWith(bare.substring(0, colon + 2));
-  }
-
-  /** Empty if it says so already. */
-  static Optional<String> inDoubt(Post post) {
-    List<String> lines = new ArrayList<>(Splitter.on('\n').splitToList(post.text()));
-    if (lines.contains(IN_DOUBT)) {
-      return Optional.empty();
-    }
-    lines.add(Math.min(Piece.NOTES, lines.size()), IN_DOUBT);
-    return Optional.of(String.join("\n", lines));
   }
 }

@@ -1,7 +1,5 @@
 package org.chainmail.connectors.hl7;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.chainmail.client.SendId;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -18,6 +18,7 @@ import org.chainmail.protocol.Hash;
 /** Remembers on the device one sender's reports, and which chat messages show them. */
 record Ledger(Chat chat, String sender) {
   private static final String REPORT = "hl7.report.";
+  private static final String SENDS = "hl7.sends.";
   private static final String POSTING = "hl7.posting.";
   private static final String SEND = "hl7.send.";
   private static final String CONTROL = "hl7.control.";
@@ -41,51 +42,39 @@ record Ledger(Chat chat, String sender) {
             bytes(out -> out.hash(use.results).bool(use.accepted).bool(use.isOld))));
   }
 
-  /** A correction can bear on other tests under its number too, and a parent on its children. */
-  private record Reach(Order order, boolean corrected) {
-    static Reach of(Report.Facts facts) {
-      return new Reach(facts.order(), facts.corrected());
-    }
-
-    boolean meets(Reach other) {
-      Names.Agreement agreement =
-          corrected || other.corrected
-              ? order.asCorrectionOf(other.order)
-              : order.with(other.order);
-      return agreement != Names.Agreement.DIFFERENT
-          || order.mayFollowUp(other.order)
-          || other.order.mayFollowUp(order);
-    }
+  /** In the order in which they first came, as far as they share a key. */
+  List<Report> bearingOn(Report report) {
+    return report.order().keys().stream()
+        .flatMap(key -> filedUnder(key).stream())
+        .distinct()
+        .flatMap(id -> report(id).stream())
+        .filter(report::bearsOn)
+        .flatMap(it -> Stream.concat(Stream.of(it), orphansSentWith(it)))
+        .filter(it -> !it.id().equals(report.id()))
+        .distinct()
+        .toList();
   }
 
-  /** Every report that may be of that one's order, or of one that those may be of. */
-  List<Report> relatedTo(Report.Facts facts) {
-    List<Report> related = new ArrayList<>();
-    Set<Hash> taken = new HashSet<>();
-    List<Reach> orders = new ArrayList<>(List.of(Reach.of(facts)));
-    for (int i = 0; i < orders.size(); i++) {
-      Reach next = orders.get(i);
-      for (Hash id :
-          next.order.keys().stream().flatMap(it -> filedUnder(it).stream()).distinct().toList()) {
-        Optional<Report> report = taken.contains(id) ? Optional.empty() : report(id);
-        Optional<Reach> met = report.map(it -> Reach.of(it.facts())).filter(next::meets);
-        if (met.isPresent()) {
-          taken.add(id);
-          related.add(report.orElseThrow());
-          met.filter(it -> !orders.contains(it)).ifPresent(orders::add);
-        }
-      }
-    }
-    return related;
+  /** Release 0.6.0 did not file sensitivities under the orders that they were sent with. */
+  private Stream<Report> orphansSentWith(Report old) {
+    return Stream.iterate(0, it -> it + 1)
+        .takeWhile(_ -> old.label().isEmpty())
+        .map(number -> report(Report.idOf(old.message(), number)))
+        .takeWhile(Optional::isPresent)
+        .flatMap(Optional::stream)
+        .filter(it -> it.order().isOrphan() && it.order().isOfPatientOf(old.order()));
   }
 
-  Optional<Report> report(Hash id) {
+  private Optional<Report> report(Hash id) {
     return read(REPORT + id, Report::read);
   }
 
   void file(Report report) {
+    if (report(report.id()).isPresent()) {
+      return;
+    }
     Map<String, byte[]> notes = new LinkedHashMap<>();
-    for (String key : report.facts().order().keys()) {
+    for (String key : report.order().keys()) {
       Set<Hash> ids = new LinkedHashSet<>(filedUnder(key));
       ids.add(report.id());
       notes.put(indexOf(key), bytes(out -> out.hashes(ids)));
@@ -95,30 +84,52 @@ record Ledger(Chat chat, String sender) {
     chat.putNotes(notes);
   }
 
-  /** Those that began when a report arrived. */
-  List<Posting> postingsOf(Hash report) {
-    List<Posting> all = new ArrayList<>();
-    while (true) {
-      Optional<Posting> next = read(POSTING + postingId(report, all.size()), Posting::read);
-      if (next.isEmpty()) {
-        return all;
-      }
-      all.add(next.get());
-    }
+  /** A message that shows a report, or may come to. */
+  record Sent(ConversationId ward, SendId id) {}
+
+  List<Sent> sendsOf(Hash report) {
+    Stream<Sent> old =
+        Stream.iterate(0, it -> it + 1)
+            .map(number -> read(POSTING + Names.hashOf(report, number), Ledger::readPosting))
+            .takeWhile(Optional::isPresent)
+            .flatMap(it -> it.orElseThrow().stream());
+    return Stream.concat(old, ownSendsOf(report).stream()).toList();
   }
 
-  static Hash postingId(Hash report, int number) {
-    return Names.hashOf(report, number);
+  private List<Sent> ownSendsOf(Hash report) {
+    return read(
+            SENDS + report,
+            in -> in.list(_ -> new Sent(ConversationId.read(in), SendId.startOf(in.blob()))))
+        .orElse(List.of());
   }
 
-  void note(Posting posting) {
+  /** Release 0.6.0's note of a message and its corrections, with where each result lay in them. */
+  private static List<Sent> readPosting(Decoder in) {
+    var _ = in.hash();
+    ConversationId ward = ConversationId.read(in);
+    var _ = in.hashes();
+    return in.list(
+        _ -> {
+          Sent version = new Sent(ward, SendId.startOf(in.blob()));
+          var _ = in.list(_ -> List.of(in.hash(), in.u32(), in.u32(), in.u32()));
+          var _ = in.list(_ -> List.of(in.hash(), in.u32()));
+          return version;
+        });
+  }
+
+  /** Before it is sent. */
+  void note(Hash report, Sent sent) {
+    Set<Sent> all = new LinkedHashSet<>(ownSendsOf(report));
+    all.add(sent);
     Map<String, byte[]> notes = new LinkedHashMap<>();
-    notes.put(POSTING + posting.id(), bytes(posting::write));
-    posting.versions().forEach(it -> notes.put(SEND + it.send(), new byte[0]));
+    notes.put(
+        SENDS + report,
+        bytes(out -> out.list(all, (it, _) -> it.ward.write(out).blob(it.id.bytes()))));
+    notes.put(SEND + sent.id, new byte[0]);
     chat.putNotes(notes);
   }
 
-  /** Whether it is a version of a posting, for any sender. */
+  /** For any report of any sender. */
   static boolean hasNoted(Chat chat, SendId send) {
     return chat.note(SEND + send).isPresent();
   }
@@ -131,7 +142,7 @@ record Ledger(Chat chat, String sender) {
     return "hl7.index." + Names.hashOf(sender, key);
   }
 
-  <T> Optional<T> read(String name, Function<Decoder, T> reader) {
+  private <T> Optional<T> read(String name, Function<Decoder, T> reader) {
     return chat.note(name).map(note -> Decoder.whole(note, "note of a result", reader));
   }
 

@@ -13,7 +13,7 @@ import org.chainmail.protocol.Hash;
 /** The identifiers of one thing, such as a patient's numbers, as digests. */
 record Names(List<Name> all) {
   static final Names NONE = new Names(List.of());
-  static final int MOST = 16;
+  private static final int MOST = 16;
 
   enum Agreement {
     SAME,
@@ -80,17 +80,8 @@ record Names(List<Name> all) {
         : Agreement.DIFFERENT;
   }
 
-  /** For what need not be given, and is the same if neither gives it. */
-  Agreement withOptional(Names other) {
-    return equals(other) ? Agreement.SAME : with(other);
-  }
-
   boolean sharesAnyWith(Names other) {
     return issuersUnmatchedIn(other).size() < all.size();
-  }
-
-  boolean sharesAnIssuerWith(Names other) {
-    return !Collections.disjoint(issuersUnmatchedIn(NONE), other.issuersUnmatchedIn(NONE));
   }
 
   private List<Long> issuersUnmatchedIn(Names other) {

@@ -4,10 +4,8 @@ import static org.chainmail.connectors.hl7.Names.Agreement.DIFFERENT;
 import static org.chainmail.connectors.hl7.Names.Agreement.SAME;
 import static org.chainmail.connectors.hl7.Names.Agreement.UNKNOWN;
 
-import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.stream.Stream;
-import org.chainmail.connectors.hl7.Names.Agreement;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 
@@ -16,8 +14,7 @@ import org.chainmail.protocol.Encoder;
  *
  * @param person the patient's name and birth, which may outlast their number
  * @param parent the result that it follows up, such as an organism
- * @param sample its numbers, type, site and so on, and then the parts of its link to a parent, of
- *     which any may be left out
+ * @param parentsOrder the numbers of that result's order, by the two issuers below
  */
 record Order(
     boolean isTest,
@@ -28,107 +25,62 @@ record Order(
     Names test,
     Names parent,
     Names taken,
-    List<Names> sample) {
-  static final String PARENTS_CODE = "parent's code";
-  static final String PARENTS_GROUP = "parent's group";
+    Names parentsOrder) {
   static final String PARENTS_FILLER = "parent's filler";
   static final String PARENTS_PLACER = "parent's placer";
 
-  Agreement with(Order other) {
-    return with(other, test.withOptional(other.test));
+  /** By the filler's number, or else the placer's, or else the test and its time. */
+  boolean isNumberedAs(Order other) {
+    return isOfPatientOf(other)
+        && Stream.of(filler.with(other.filler), placer.with(other.placer))
+            .filter(it -> it != UNKNOWN)
+            .findFirst()
+            .map(it -> it == SAME)
+            .orElseGet(
+                () ->
+                    filler.and(placer).sharesAnyWith(other.filler.and(other.placer))
+                        || (test.sharesAnyWith(other.test) && taken.sharesAnyWith(other.taken)));
   }
 
-  /** A correction may name its analyte as the test, where the report named a panel. */
-  Agreement asCorrectionOf(Order other) {
-    return test.with(other.test) == DIFFERENT && numbersWith(other) == SAME
-        ? with(other, UNKNOWN)
-        : with(other);
+  /** Another test, or another sample of a standing order, which has only a placer's number. */
+  boolean isAnotherPartThan(Order other) {
+    return isAnotherTestThan(other)
+        || (filler.with(other.filler) == UNKNOWN && taken.with(other.taken) == DIFFERENT);
+  }
+
+  boolean isAnotherTestThan(Order other) {
+    return test.with(other.test) == DIFFERENT || parent.with(other.parent) == DIFFERENT;
   }
 
   /** As sensitivities do a culture. */
-  boolean mayFollowUp(Order other) {
-    if (parent.isEmpty()
-        || !other.parent.isEmpty()
-        || isTest != other.isTest
-        || patientWith(other) == DIFFERENT) {
+  boolean followsUp(Order other) {
+    if (parent.isEmpty() || !other.parent.isEmpty() || !isOfPatientOf(other)) {
       return false;
     }
-    Agreement named = link(PARENTS_FILLER).with(other.filler);
-    if (named != UNKNOWN) {
-      return named == SAME;
+    if (filler.with(other.filler) == SAME) {
+      return true;
     }
-    return parentsNumbers().isEmpty()
-        ? filler.with(other.filler) == SAME
-            || (placer.with(other.placer) == SAME && !Times.differ(taken, other.taken))
-        : parentsNumbers().sharesAnyWith(other.filler.and(other.placer));
-  }
-
-  /** Whether nothing shows that its parent is another result. */
-  boolean mayHaveAsParent(Result.Subject result) {
-    Names code = link(PARENTS_CODE);
-    return (code.isEmpty()
-            || result.code().isEmpty()
-            || code.sharesAnyWith(result.code().and(result.name())))
-        && link(PARENTS_GROUP).with(result.group()) != DIFFERENT;
-  }
-
-  private Names parentsNumbers() {
-    return link(PARENTS_FILLER).and(link(PARENTS_PLACER));
-  }
-
-  private Names link(String part) {
-    return new Names(
-        valuesOf(sample.stream().map(it -> it.from(part)).toArray(Names[]::new))
-            .map(it -> new Names.Name(it, 0))
-            .toList());
-  }
-
-  private Agreement with(Order other, Agreement what) {
-    Agreement who = patientWith(other);
-    Agreement numbers = numbersWith(other);
-
-    Agreement ofWhat = parent.withOptional(other.parent);
-    List<Agreement> all = List.of(who, numbers, what, ofWhat);
-    if (isTest != other.isTest || all.contains(DIFFERENT)) {
-      return DIFFERENT;
+    Names fillers = parentsOrder.from(PARENTS_FILLER);
+    if (!fillers.isEmpty() && !other.filler.isEmpty()) {
+      return shareAValue(fillers, other.filler);
     }
-    return all.contains(UNKNOWN) ? UNKNOWN : SAME;
+    return shareAValue(
+        parentsOrder.isEmpty() ? placer : parentsOrder, other.filler.and(other.placer));
   }
 
-  private Agreement patientWith(Order other) {
-    Agreement numbers = patient.with(other.patient);
-    if (numbers == SAME || person.with(other.person) != SAME) {
-      return numbers == SAME ? SAME : DIFFERENT;
-    }
-    return patient.isEmpty() && other.patient.isEmpty() ? SAME : UNKNOWN;
+  /** Whether it follows up a result, and does not say of which order. */
+  boolean isOrphan() {
+    return !parent.isEmpty() && parentsOrder.isEmpty();
   }
 
-  /** A standing order has one placer's number for all its samples. */
-  private Agreement numbersWith(Order other) {
-    boolean isOtherTime = taken.with(other.taken) == DIFFERENT;
-    // Some laboratories pad a time's seconds, and give them only later.
-    boolean isOtherSample =
-        (isOtherTime && !taken.sharesAnyWith(other.taken)) || hasAnotherSpecimenThan(other);
-    Agreement placers = placer.with(other.placer);
-    return switch (filler.with(other.filler)) {
-      case SAME -> isOtherSample || isOtherTime ? UNKNOWN : SAME;
-      case UNKNOWN ->
-          isOtherSample ? DIFFERENT : isOtherTime && placers == SAME ? UNKNOWN : placers;
-      case DIFFERENT -> DIFFERENT;
-    };
+  boolean isOfPatientOf(Order other) {
+    return isTest == other.isTest
+        && (patient.with(other.patient) == SAME || person.with(other.person) == SAME);
   }
 
-  boolean hasAnotherSpecimenThan(Order other) {
-    return Streams.zip(
-            sample.stream(),
-            other.sample.stream(),
-            (own, others) -> own.with(others) == DIFFERENT && !isOfTheLink(own))
-        .anyMatch(it -> it);
-  }
-
-  private static boolean isOfTheLink(Names trait) {
-    return Stream.of(PARENTS_CODE, PARENTS_GROUP, PARENTS_FILLER, PARENTS_PLACER)
-        .anyMatch(it -> !trait.from(it).isEmpty());
+  /** Its own, and its parent's. */
+  Names numbers() {
+    return filler.and(placer).and(parentsOrder);
   }
 
   List<Long> patientKeys() {
@@ -139,7 +91,7 @@ record Order(
   List<String> keys() {
     List<Object> numbers =
         Stream.<Object>concat(
-                valuesOf(filler, placer, parentsNumbers()),
+                valuesOf(numbers()),
                 valuesOf(taken).flatMap(at -> valuesOf(test).map(it -> it + "@" + at)))
             .toList();
     return patientKeys().stream().flatMap(who -> numbers.stream().map(it -> key(who, it))).toList();
@@ -147,6 +99,10 @@ record Order(
 
   static String key(long patient, Object number) {
     return patient + "/" + number;
+  }
+
+  private static boolean shareAValue(Names one, Names other) {
+    return valuesOf(one).anyMatch(valuesOf(other).toList()::contains);
   }
 
   private static Stream<Long> valuesOf(Names... names) {
@@ -163,12 +119,15 @@ record Order(
         Names.read(in),
         Names.read(in),
         Names.read(in),
-        in.list(Names::read));
+        // Release 0.6.0 listed the specimen here too.
+        in.list(Names::read).stream()
+            .flatMap(it -> Stream.of(it.from(PARENTS_FILLER), it.from(PARENTS_PLACER)))
+            .reduce(Names.NONE, Names::and));
   }
 
   void write(Encoder out) {
     out.bool(isTest);
     List.of(patient, person, filler, placer, test, parent, taken).forEach(it -> it.write(out));
-    out.list(sample, Names::write);
+    out.list(List.of(parentsOrder), Names::write);
   }
 }

@@ -1,29 +1,23 @@
 package org.chainmail.connectors.hl7;
 
 import java.util.List;
+import org.chainmail.client.content.ReportLabel;
 
 /**
  * One order's report, as it was read from a message.
  *
- * @param oldKeys what release 0.5.0 may have filed the order under
- * @param oldValues how it would have put the values
- * @param words of each {@link Piece}, by its number
+ * @param fingerprint the same whenever it is sent again, as its text is not. Control ids are stored
+ *     with a digest of it, so it must not change with the release either
+ * @param oldValues how release 0.5.0 would have put the values
  */
 record Received(
     String ward,
-    Report.Facts facts,
-    List<String> oldKeys,
-    List<String> oldValues,
-    List<String> words) {
-  boolean critical() {
-    return facts.results().stream().anyMatch(Result::critical);
-  }
-
-  List<String> results() {
-    return words.subList(Piece.FIRST_RESULT, words.size());
-  }
-
-  String text() {
-    return Phrases.joined("\n", words.stream());
+    Order order,
+    String text,
+    boolean critical,
+    String fingerprint,
+    List<String> oldValues) {
+  ReportLabel label() {
+    return Heading.of(text).label();
   }
 }

@@ -1,7 +1,8 @@
 package org.chainmail.connectors.hl7;
 
-import java.util.Comparator;
-import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.content.ReportLabel;
+import org.chainmail.client.content.ReportLabel.Status;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -11,57 +12,42 @@ import org.chainmail.protocol.Hash;
  * that.
  *
  * @param message the HL7 message that it came in
- * @param arrival counts an order's reports from 1, as they first came. 0 if release 0.5.0 posted it
+ * @param label empty if release 0.6.0 noted it
  */
-record Report(Hash id, Hash message, int arrival, Facts facts) {
-  /** As far as the laboratory says. */
-  static final Comparator<Report> BY_TIME =
-      Comparator.<Report>comparingLong(it -> it.facts.reportedMillis)
-          .thenComparingLong(it -> it.isImported() ? 0 : it.facts.sentMillis);
+record Report(Hash id, Hash message, Order order, Optional<ReportLabel> label) {
+  /** Where release 0.6.0 counted an order's reports. */
+  private static final int HAS_A_LABEL = Integer.MAX_VALUE;
 
-  static final Comparator<Report> OLDEST_FIRST =
-      BY_TIME.thenComparingInt(Report::arrival).thenComparing(Report::id);
-
-  /**
-   * A report without results has one that stands for its heading.
-   *
-   * @param sentMillis if release 0.5.0 posted it, when it did
-   */
-  record Facts(
-      Order order,
-      long reportedMillis,
-      long sentMillis,
-      boolean corrected,
-      boolean preliminary,
-      List<Result> results) {
-    /** Whether it says that there is an earlier report, which no longer holds. */
-    boolean revises() {
-      return corrected || cancels();
-    }
-
-    boolean cancels() {
-      return results.stream().anyMatch(it -> it.effect() == Result.Effect.CANCELS_THE_ORDER);
-    }
+  static Hash idOf(Hash message, int number) {
+    return Names.hashOf(message, number);
   }
 
-  boolean isImported() {
-    return arrival == 0;
+  /** One number often covers several tests, whose final reports say nothing of each other. */
+  boolean bearsOn(Report other) {
+    return order.followsUp(other.order)
+        || other.order.followsUp(order)
+        || (order.isNumberedAs(other.order)
+            && !(isFinal() && other.isFinal() && order.isAnotherPartThan(other.order)));
+  }
+
+  private boolean isFinal() {
+    return label
+        .filter(it -> it.status() == Status.FINAL || it.status() == Status.UNSTATED)
+        .isPresent();
   }
 
   static Report read(Decoder in) {
-    return new Report(
-        in.hash(),
-        in.hash(),
-        in.u32(),
-        new Facts(Order.read(in), in.u64(), in.u64(), in.bool(), in.bool(), in.list(Result::read)));
+    Hash id = in.hash();
+    Hash message = in.hash();
+    boolean hasLabel = in.u32() == HAS_A_LABEL;
+    Order order = Order.read(in);
+    Optional<ReportLabel> label = hasLabel ? Optional.of(ReportLabel.read(in)) : Optional.empty();
+    in.skipRest();
+    return new Report(id, message, order, label);
   }
 
   void write(Encoder out) {
-    facts.order.write(out.hash(id).hash(message).u32(arrival));
-    out.u64(facts.reportedMillis)
-        .u64(facts.sentMillis)
-        .bool(facts.corrected)
-        .bool(facts.preliminary)
-        .list(facts.results, Result::write);
+    order.write(out.hash(id).hash(message).u32(HAS_A_LABEL));
+    label.orElseThrow().write(out);
   }
 }

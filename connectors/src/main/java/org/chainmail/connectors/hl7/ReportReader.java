@@ -5,14 +5,10 @@ import static org.chainmail.connectors.hl7.Phrases.bracketed;
 import static org.chainmail.connectors.hl7.Phrases.firstOf;
 import static org.chainmail.connectors.hl7.Phrases.joined;
 
-import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.connectors.hl7.Fields.Value;
-import org.chainmail.connectors.hl7.Result.Effect;
-import org.chainmail.connectors.hl7.Result.Stage;
 
 /** Reads one order of an ORU^R01. */
 final class ReportReader {
@@ -20,6 +16,10 @@ final class ReportReader {
   static final String DOT = " · ";
   static final String TAKEN = "taken ";
   static final String ORDER = "order ";
+  static final String REPORTED = "reported ";
+  static final String SENT = "sent ";
+  static final String FOLLOWS = "follows order ";
+  static final String SENT_WITH = "came with order ";
 
   private final Fields header;
   private final OrderSegments order;
@@ -48,33 +48,23 @@ final class ReportReader {
   }
 
   Received read() {
-    List<String> words = new ArrayList<>(List.of(patientLine(), title(), notes()));
-    List<Result> facts = new ArrayList<>();
-    Stage stage = corrected ? Stage.CORRECTED : preliminary ? Stage.PARTIAL : Stage.FINAL;
     boolean hasGroups = ResultReader.haveGroups(results);
-    String taken = taken();
-    for (ResultReader result : results) {
-      facts.add(result.facts(stage, request.get(7), specimenOf(result)));
-      words.add(result.words(taken, hasGroups, specimenOf(result)));
-    }
-    if (cancelled || results.isEmpty()) {
-      facts.add(
-          new Result(
-              Result.Subject.NONE,
-              stage,
-              cancelled ? Effect.CANCELS_THE_ORDER : Effect.LEAVES_ALL,
-              false));
-      words.add("");
-    }
-    ZoneId zone = ZoneId.systemDefault();
-    long sent = Times.millisOf(header.get(7), "", zone).orElse(0);
-    long reported = Times.millisOf(request.get(22), header.get(7), zone).orElse(sent);
+    String body =
+        joined(
+            "\n",
+            notes(),
+            joined("\n", results.stream().map(it -> it.words(taken(), hasGroups, specimenOf(it)))));
+    String heading =
+        Stream.of(patientLine(), fullTitle())
+            .map(it -> it.replaceAll("\\R", " "))
+            .collect(Collectors.joining("\n"));
     return new Received(
         order.visit().map(it -> it.first(3).component(1).name()).orElse(""),
-        new Report.Facts(identity(), reported, sent, corrected, preliminary, facts),
-        oldKeys(),
-        results.stream().map(ResultReader::oldValue).toList(),
-        words);
+        identity(),
+        joined("\n", heading, body),
+        results.stream().anyMatch(ResultReader::isCritical),
+        joined("\n", patientLine(), title(), body),
+        results.stream().map(ResultReader::oldValue).toList());
   }
 
   static String nameIn(Fields patient) {
@@ -124,7 +114,52 @@ final class ReportReader {
         joined(" ", Coded.of(request.first(4)).label(), after("of ", parent())),
         after(TAKEN, joined(" to ", taken(), ended.equals(taken()) ? "" : ended)),
         after(ORDER, firstOf(number(3).get(1), number(2).get(1))),
-        after("reported ", Times.shown(request.get(22))));
+        after(REPORTED, Times.shown(request.get(22))));
+  }
+
+  /** With what its marks go by. */
+  private String fullTitle() {
+    return joined(
+        DOT,
+        isFinal() ? "FINAL" : "",
+        title(),
+        request.get(22).isEmpty() ? after(SENT, Times.shown(header.get(7))) : "",
+        hasParent() ? parentsOrder() : "");
+  }
+
+  private boolean isFinal() {
+    boolean saysSo =
+        request.get(25).isEmpty()
+            ? !results.isEmpty() && results.stream().allMatch(ResultReader::isFinal)
+            : request.get(25).equals("F");
+    return saysSo && !cancelled && !corrected && !preliminary;
+  }
+
+  private boolean hasParent() {
+    return !request.first(26).text().isEmpty();
+  }
+
+  private String parentsOrder() {
+    Stream<String> sentWith =
+        sentWith().map(it -> firstOf(number(it, 3).get(1), number(it, 2).get(1))).distinct();
+    return firstOf(
+        after(FOLLOWS, parentsNumber()),
+        joined(DOT, sentWith.map(it -> after(SENT_WITH, it))),
+        "follows an order that the laboratory does not name");
+  }
+
+  /** Where OBR-29 names no order, the parent may be in any before it. */
+  private Stream<OrderSegments> sentWith() {
+    return order.earlier().reversed().stream()
+        .filter(_ -> parentsNumber().isEmpty())
+        .filter(it -> it.request().fields().first(26).text().isEmpty());
+  }
+
+  private Names parentsNumbers(int field, String issuer) {
+    return Stream.concat(
+            Stream.of(parentsNumber(field)), sentWith().map(it -> number(it, field).get(1)))
+        .map(it -> Names.of(it, issuer))
+        .reduce(Names.NONE, Names::and);
   }
 
   /** The result that this order follows up, such as the organism whose sensitivities it gives. */
@@ -150,14 +185,6 @@ final class ReportReader {
             code.label(),
             bracketed(
                 joined(", ", after("group ", link.get(2)), after("of order ", parentsNumber()))));
-  }
-
-  /** Reads that back from a title's test. Empty if it gave only where to find it. */
-  static String parentIn(String test) {
-    int of = test.lastIndexOf(" of ");
-    return of < 0 || test.contains("(group ") || test.contains("(of order ")
-        ? ""
-        : test.substring(of + " of ".length());
   }
 
   /** OBR-29 names it. Without that, only a number in common shows that it is no other culture. */
@@ -258,45 +285,9 @@ final class ReportReader {
         Coded.of(request.first(4)).names(),
         Names.of(
             firstOf(joined("|", Coded.within(link.component(1)).code(), link.get(2)), link.text())),
-        Times.names(request.get(7)),
-        sample());
-  }
-
-  /** An organism that has no group is known only by its name. */
-  private List<Names> sample() {
-    Value link = request.first(26);
-    return List.of(
-        Names.of(link.get(2).isEmpty() ? link.get(3) : ""),
-        Names.of(request.first(15).text()),
-        ofSpecimens(it -> it.first(2).get(1)),
-        ofSpecimens(it -> it.first(2).get(2)),
-        ofSpecimens(it -> Coded.of(it.first(4)).label()),
-        ofSpecimens(
-            it -> joined(" ", Coded.of(it.first(8)).label(), Coded.of(it.first(9)).label())),
-        ofSpecimens(it -> Times.shown(it.get(17))),
-        Names.of(request.first(29).get(2)),
-        Names.of(Coded.within(link.component(1)).code(), Order.PARENTS_CODE),
-        Names.of(link.get(2), Order.PARENTS_GROUP),
-        Names.of(link.text().isEmpty() ? "" : parentsNumber(3), Order.PARENTS_FILLER),
-        Names.of(link.text().isEmpty() ? "" : parentsNumber(2), Order.PARENTS_PLACER));
-  }
-
-  private Names ofSpecimens(Function<Fields, String> trait) {
-    return Names.of(joined("|", order.specimens().stream().map(trait).sorted()));
-  }
-
-  private List<String> oldKeys() {
-    Stream<String> patients =
-        Stream.concat(numbersIn(patient).stream().map(it -> it.get(1)), Stream.of(nameIn(patient)));
-    String test = request.first(4).component(1).subcomponents().getFirst().text();
-    return patients
-        .limit(Names.MOST)
-        .flatMap(
-            who ->
-                Stream.of(number(3).get(1), number(2).get(1))
-                    .filter(it -> !it.isEmpty())
-                    .map(it -> String.join("|", who, it, test)))
-        .distinct()
-        .toList();
+        Names.of(taken(), "minute"),
+        hasParent()
+            ? parentsNumbers(3, Order.PARENTS_FILLER).and(parentsNumbers(2, Order.PARENTS_PLACER))
+            : Names.NONE);
   }
 }

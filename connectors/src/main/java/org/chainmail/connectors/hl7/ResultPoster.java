@@ -1,5 +1,6 @@
 package org.chainmail.connectors.hl7;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.chainmail.connectors.hl7.Names.hashOf;
 
 import com.google.common.util.concurrent.Striped;
@@ -38,8 +39,7 @@ public final class ResultPoster {
   public boolean post(Hl7Message message) throws Rejection, InterruptedException {
     List<Received> reports = message.reports(usualEncoding);
     Hash control = hashOf(message.sender(), message.controlId());
-    Stream<Long> patients =
-        reports.stream().flatMap(it -> it.facts().order().patientKeys().stream());
+    Stream<Long> patients = reports.stream().flatMap(it -> it.order().patientKeys().stream());
     Iterable<Lock> held =
         locks.bulkGet(Stream.concat(patients, Stream.of(control)).distinct().toList());
     held.forEach(Lock::lock);
@@ -52,27 +52,26 @@ public final class ResultPoster {
 
   private boolean post(Ledger ledger, Hash control, List<Received> all)
       throws Rejection, InterruptedException {
-    Hash results = hashOf(all.stream().map(Received::text).toArray());
-    OldPostings old = new OldPostings(ledger);
+    Hash results = hashOf(all.stream().map(Received::fingerprint).toArray());
+    OldPostings old = new OldPostings(chat, control);
     Use use = ledger.useOf(control).orElse(new Use(results, false, false));
-    if (!use.results().equals(results)
-        && !(use.isOld() && (!use.accepted() || old.showAll(control, all)))) {
+    if (!use.results().equals(results) && !(use.isOld() && (!use.accepted() || old.showAll(all)))) {
       throw Rejection.error("its control id was used for other results, so these are not posted");
     }
     if (use.accepted()) {
       return false;
     }
-    List<Report> reports = new ArrayList<>();
-    for (Received received : all) {
-      requireFit(received.text());
-      old.importOrderOf(received);
-      reports.add(file(ledger, hashOf(control, results), reports.size(), received.facts()));
+    if (all.stream().anyMatch(it -> it.text().getBytes(UTF_8).length > Limits.TEXT_BYTES)) {
+      throw Rejection.error("a report has over %d KiB of text".formatted(Limits.TEXT_BYTES >> 10));
     }
+    Hash message = hashOf(control, results);
     List<Delivery> deliveries = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
-      Chat.Ward ward = routes.to(all.get(i).ward());
-      if (!use.isOld() || !old.wardsShowing(control, i, all.get(i)).contains(ward.id())) {
-        deliveries.add(new Delivery(ledger, forgotten, reports.get(i), all.get(i), ward));
+      Received it = all.get(i);
+      if (!use.isOld() || !old.show(i, it)) {
+        Report report =
+            new Report(Report.idOf(message, i), message, it.order(), Optional.of(it.label()));
+        deliveries.add(new Delivery(ledger, forgotten, report, it));
       }
     }
     ledger.note(control, new Use(results, false, use.isOld()));
@@ -81,25 +80,12 @@ public final class ResultPoster {
     return true;
   }
 
-  /** Even if it is then refused, so that its place among the order's reports is known. */
-  private static Report file(Ledger ledger, Hash message, int number, Report.Facts facts) {
-    Hash id = hashOf(message, number);
-    Optional<Report> known = ledger.report(id);
-    if (known.isPresent()) {
-      return known.get();
-    }
-    int last = ledger.relatedTo(facts).stream().mapToInt(Report::arrival).max().orElse(0);
-    Report report = new Report(id, message, last + 1, facts);
-    ledger.file(report);
-    return report;
-  }
-
   /** An error may never be mended, so it keeps back no other order. */
-  private static void run(List<Delivery> deliveries) throws Rejection, InterruptedException {
+  private void run(List<Delivery> deliveries) throws Rejection, InterruptedException {
     List<Rejection> rejections = new ArrayList<>();
     for (Delivery delivery : deliveries) {
       try {
-        delivery.run();
+        delivery.run(routes);
       } catch (Rejection e) {
         if (!e.isError()) {
           throw e;
@@ -109,12 +95,6 @@ public final class ResultPoster {
     }
     if (!rejections.isEmpty()) {
       throw rejections.getFirst();
-    }
-  }
-
-  static void requireFit(String text) throws Rejection {
-    if (!Draft.fits(text)) {
-      throw Rejection.error("a report has over %d KiB of text".formatted(Limits.TEXT_BYTES >> 10));
     }
   }
 

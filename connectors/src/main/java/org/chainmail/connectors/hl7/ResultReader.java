@@ -5,21 +5,17 @@ import static org.chainmail.connectors.hl7.Phrases.bracketed;
 import static org.chainmail.connectors.hl7.Phrases.firstOf;
 import static org.chainmail.connectors.hl7.Phrases.joined;
 
-import com.google.common.base.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.connectors.hl7.Fields.Value;
-import org.chainmail.connectors.hl7.Result.Effect;
-import org.chainmail.connectors.hl7.Result.Stage;
 
 /** Reads one OBX and its notes. */
 final class ResultReader {
@@ -30,35 +26,16 @@ final class ResultReader {
       Pattern.compile("(?i)HH|LL|AA|<|>|C|C[HL]|P[HL]|CRIT.*|PANIC.*");
 
   private static final Pattern BETWEEN_FLAGS = Pattern.compile("[,;&]\\s*|(?<=^\\w{1,2}) ");
-  private static final Pattern AFTER_THE_READING =
-      Pattern.compile("(?s)( \\(taken [^()]*\\))?( corrected| preliminary)?(\n  Note: .*)?$");
-  private static final Pattern WHERE_FROM =
-      Pattern.compile(" \\(([^()]*?)(?:(?:, )?specimen ([^()]*?))?(?:(?:, )?group ([^()]*))?\\)$");
-  static final String NOTE = "\n  Note: ";
-  private static final Pattern ANY_NUMBER = Pattern.compile(": [<>=+\\-. ]*\\d");
-  private static final Pattern A_NUMBER =
-      Pattern.compile("(?>.*?: )([<>]?)=? ?([+-]?) ?(\\d*[.,]\\d+|\\d+)(.*)");
-
-  private static final Pattern AFTER_A_NAME = Pattern.compile(": | \\(");
-  private static final Pattern LONE_SPACE = Pattern.compile("(?<=: ) (?=\\S)");
-  private static final Pattern PENDING =
-      Pattern.compile(
-          "(?i)(?>.*?: )\\W*+(results? )?(pend(ing)?|to follow|await(ed|ing)|in pro(gr|c)ess)\\b\\W*+");
-
-  /** The rest of a ratio, and the range, time and flags that follow a unit. */
-  private static final Pattern NOT_THE_UNIT =
-      Pattern.compile(
-          "\\d| \\((range|taken) .*| ([A-Z]{1,2}|[<>]|(?i:high|low|(ab)?normal|(crit|panic)\\w*))(?= |$)");
+  static final String WITHDRAWN = "WITHDRAWN,";
 
   private static final Set<String> CORRECTED = Set.of("C", "W", "D", "A");
   private static final Set<String> PLAIN = Set.of("", "F", "U", "V", "B", "A");
   private static final Set<String> PROSE = Set.of("TX", "FT");
   private static final Map<String, String> VOID =
-      Map.of("W", "WITHDRAWN,", "D", "WITHDRAWN,", "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
+      Map.of("W", WITHDRAWN, "D", WITHDRAWN, "X", "NOT OBTAINED,", "N", "NOT ASKED FOR,");
   private static final String CONFIRMED = "now final, with the value sent before";
   private static final Set<String> NATURES = Set.of("", "A", "N", "R", "S", "SP", "B", "ST");
-  private static final String SHIFTED = "its fields may be out of place. It came as ";
-  private static final String APPENDED = "B";
+  private static final String SHIFTED = "  Note: its fields may be out of place. It came as ";
   private static final String NO_VALUE = "no value";
 
   private final OrderSegments.Noted noted;
@@ -71,59 +48,8 @@ final class ResultReader {
     status = result.get(11);
   }
 
-  /** A result's words without its time, status and notes. */
-  static String readingIn(String words) {
-    return AFTER_THE_READING.matcher(unpadded(words)).replaceFirst("");
-  }
-
-  /** One space before a value or a note is only padding. More may put it in another column. */
-  static String unpadded(String words) {
-    return LONE_SPACE.matcher(words).replaceAll("");
-  }
-
-  /** So that a colon in the name is not taken for its end. */
-  static String withoutName(String reading, Result.Subject subject) {
-    Names names = subject.name().isEmpty() ? subject.code() : subject.name();
-    return AFTER_A_NAME
-        .matcher(reading)
-        .results()
-        .limit(Names.MOST)
-        .filter(it -> names.has(reading.substring(0, it.start())))
-        .findFirst()
-        .map(it -> reading.substring(it.start()))
-        .orElse(reading);
-  }
-
-  /** Prose can begin with such a word and go on to a finding. */
-  static boolean saysPending(String reading, Result.Subject subject) {
-    Matcher pending = PENDING.matcher(reading);
-    return subject.isProse() ? pending.matches() : pending.lookingAt();
-  }
-
-  static boolean isEmpty(String reading) {
-    return reading.contains(": " + NO_VALUE);
-  }
-
-  /** Whether that is its value, with nothing after it but flags. */
-  static boolean gives(String reading, String value) {
-    return reading.matches(".*?: (?i:" + Pattern.quote(value) + ")( A| AA CRITICAL| N)?");
-  }
-
-  /** Also without its site, specimen and group, which a value's own brackets may look like. */
-  static String readingIn(String words, Result.Subject subject) {
-    String reading = readingIn(words);
-    Matcher from = WHERE_FROM.matcher(reading);
-    boolean isOwn =
-        from.find()
-            && Stream.of(from.group(1), from.group(2))
-                .allMatch(it -> Strings.isNullOrEmpty(it) || subject.taken().has(it))
-            && (from.group(3) == null || subject.group().has(from.group(3)));
-    return isOwn ? reading.substring(0, from.start()) : reading;
-  }
-
-  static boolean saysCorrected(String words) {
-    Matcher end = AFTER_THE_READING.matcher(words);
-    return end.find() && " corrected".equals(end.group(2));
+  boolean isFinal() {
+    return status.equals("F") || status.equals("U");
   }
 
   boolean corrects() {
@@ -137,41 +63,6 @@ final class ResultReader {
   boolean is(Names code, String group) {
     return Coded.of(result.first(3)).names().with(code) == Names.Agreement.SAME
         && group().equals(group);
-  }
-
-  /** Anywhere in its words. */
-  static boolean mayHoldANumber(String reading) {
-    return ANY_NUMBER.matcher(reading).find();
-  }
-
-  static boolean isANumber(String reading) {
-    return A_NUMBER.matcher(reading).matches();
-  }
-
-  /** Whatever their flags and ranges. False unless both are numbers of one unit. */
-  static boolean numbersDiffer(String reading, String other) {
-    Matcher first = A_NUMBER.matcher(reading);
-    Matcher second = A_NUMBER.matcher(other);
-    return first.matches()
-        && second.matches()
-        && unitIn(first).equals(unitIn(second))
-        && (numberIn(first) != numberIn(second) || !first.group(1).equals(second.group(1)));
-  }
-
-  private static double numberIn(Matcher reading) {
-    return Double.parseDouble(reading.group(2) + reading.group(3).replace(',', '.'));
-  }
-
-  private static String unitIn(Matcher reading) {
-    return NOT_THE_UNIT.matcher(reading.group(4)).replaceAll("");
-  }
-
-  /** Its notes, if its value is no number, and so may only point to them. */
-  static String notesInPlaceOfANumber(String words, Result.Subject subject) {
-    int notes = words.indexOf(NOTE);
-    return notes < 0 || isANumber(withoutName(words.substring(0, notes), subject))
-        ? ""
-        : unpadded(words.substring(notes));
   }
 
   /** Groups tie sensitivities to organisms. In prose under one code they only number the lines. */
@@ -198,46 +89,6 @@ final class ResultReader {
     return noted.specimen();
   }
 
-  /** A result that has no stage of its own has its report's. */
-  Result facts(Stage reports, String ordersStamp, String specimen) {
-    Stage stage =
-        status.equals("I") ? Stage.AWAITED : isPreliminary() ? Stage.PRELIMINARY : reports;
-    // The rest of a partial report may be other samples of a series.
-    String stamp = firstOf(result.get(14), stage == Stage.PARTIAL ? ordersStamp : "");
-    Names code = Coded.of(result.first(3)).names();
-    List<Value> oldCode =
-        result.first(3).component(result.get(3).isEmpty() ? 2 : 1).subcomponents();
-    return new Result(
-        new Result.Subject(
-            code.isEmpty() ? Names.of("unnamed") : code,
-            Names.of(result.first(3).get(2)),
-            Names.of(group()),
-            Times.names(stamp)
-                .and(Names.of(specimen, Result.Subject.SPECIMEN))
-                .and(Names.of(site(), Result.Subject.SITE)),
-            OldPostings.codeOf(oldCode.getFirst().text(), result.get(4)),
-            oldCode.size() > 1,
-            isProse()),
-        stage,
-        effect(),
-        isCritical());
-  }
-
-  private Effect effect() {
-    if (onlyConfirms()) {
-      return Effect.LEAVES_ALL;
-    }
-    if (status.equals(APPENDED)) {
-      return Effect.APPENDS;
-    }
-    if (VOID.containsKey(status)) {
-      return Effect.VOIDS;
-    }
-    return value().equals(NO_VALUE) && !result.first(5).raw().equals("\"\"") && !status.equals("I")
-        ? Effect.GIVES_NO_VALUE
-        : Effect.GIVES_A_VALUE;
-  }
-
   String words(String ordersTime, boolean withGroup, String specimen) {
     String line =
         joined(
@@ -260,11 +111,7 @@ final class ResultReader {
                     withGroup ? after("group ", group()) : "")),
             statusInWords());
     boolean isShown = isShifted() && !isADocument();
-    return joined(
-        "\n",
-        line,
-        isShown ? NOTE.substring(1) + SHIFTED + result.asItCame() : "",
-        noted.notesAsShown());
+    return joined("\n", line, isShown ? SHIFTED + result.asItCame() : "", noted.notesAsShown());
   }
 
   /** A table begins on a line of its own, or the result's name would shift its first row. */
@@ -334,7 +181,7 @@ final class ResultReader {
     return List.of("U", "V").contains(status) && value().equals(NO_VALUE);
   }
 
-  private boolean isCritical() {
+  boolean isCritical() {
     return !VOID.containsKey(status)
         && IntStream.range(8, isShifted() ? shiftedStatus().orElse(12) : 9)
             .boxed()

@@ -4,201 +4,131 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
+import org.chainmail.client.content.OtherReport;
+import org.chainmail.client.content.ReportLabel;
+import org.chainmail.client.content.ReportLabel.Status;
+import org.chainmail.connectors.hl7.PaperChat.Sent;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An order's reports come in any order, with repeats, refusals, moves and crashes. */
+/**
+ * The reports of several orders come in any order, to any ward, with repeats, refusals and crashes.
+ * Each call of {@link #post} is a new start of the listener.
+ */
 class AnyOrderOfArrivalTest extends Laboratory {
   private static final List<String> WARDS = List.of("7N", "ICU", "ED");
-  private static final List<String> ANALYTES = List.of("Potassium", "Sodium", "Urea", "Glucose");
-  private static final Pattern VALUE = Pattern.compile("\\w+: \\d+");
 
-  private record Written(String text, String ward, List<String> values) {}
+  /** OBR-25 and OBX-11, and what they come to. */
+  private static final List<Map.Entry<String, Status>> STATUSES =
+      List.of(
+          Map.entry("P,P", Status.PRELIMINARY),
+          Map.entry("F,F", Status.FINAL),
+          Map.entry(",", Status.UNSTATED),
+          Map.entry("C,C", Status.CORRECTED),
+          Map.entry("F,W", Status.WITHDRAWN),
+          Map.entry("X,X", Status.CANCELLED));
 
-  /** What the laboratory itself holds to be true. */
-  private final Map<String, String> values = new HashMap<>();
+  private record Written(String message, int order, String ward, ReportLabel label, String value) {}
 
-  private final Map<String, String> statuses = new HashMap<>();
-  private final Map<String, Set<String>> knownWhileThere = new HashMap<>();
-
-  @Test
-  void theLaboratorysLastValuesStandInTheEndAndNoOthers() throws Exception {
-    for (int seed = 0; seed < 400; seed++) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachIsPostedWholeAndOnceAndMarkedWithItsOrdersOthersAlone(boolean forgets) throws Exception {
+    for (int seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);
-      List<Written> reports = write(random);
-      chat = new PaperChat();
-      for (Written report : reports) {
-        post(report.text);
-      }
-      List<List<String>> inOrder = WARDS.stream().map(this::valuesIn).toList();
-      assertTrue(seed);
-
       chat = new PaperChat();
       chat.mishaps = random;
-      deliverAtRandom(reports, random, seed);
+      chat.mayRepeat = forgets;
+      List<Written> reports = write(random);
 
-      assertTrue(seed);
-      assertThat(WARDS).map(this::valuesIn).as("seed %d", seed).isEqualTo(inOrder);
-    }
-  }
+      deliver(reports, random, forgets);
 
-  @Test
-  void noOldValueStandsUnmarkedHoweverEachReportDescribesIt() throws Exception {
-    for (int seed = 0; seed < 600; seed++) {
-      Random random = new Random(seed);
-      List<String> reports = new ArrayList<>();
-      int value = 100;
-      for (String status : List.of("P", "A", "F", "F")) {
-        if (random.nextBoolean() || (reports.isEmpty() && status.equals("F"))) {
-          String own = status.equals("P") && random.nextBoolean() ? "P" : "F";
-          reports.add(report(reports.size(), status, describedAnyhow(value, own, random)));
+      for (String ward : WARDS) {
+        for (Written report : reports) {
+          check(report, ward, reports, "%s in %s, seed %d".formatted(report.value, ward, seed));
         }
       }
-      boolean isWithdrawn = false;
-      for (int left = random.nextInt(1, 4); left > 0 && !isWithdrawn; left--) {
-        isWithdrawn = random.nextInt(4) == 0;
-        value += isWithdrawn ? 0 : random.nextInt(2);
-        reports.add(
-            report(
-                reports.size(),
-                random.nextBoolean() ? "C" : "F",
-                describedAnyhow(value, isWithdrawn ? "W" : "C", random)));
-      }
-      if (random.nextBoolean()) {
-        Collections.shuffle(reports, random);
-      }
-      chat = new PaperChat();
-
-      post(reports.toArray(String[]::new));
-
-      String last = isWithdrawn ? "WITHDRAWN" : "Potassium: " + value;
-      assertThat(standing()).as("seed %d", seed).contains(last);
-      assertThat(standing().replaceAll(".*\n" + Pattern.quote(Draft.IN_DOUBT), "").lines())
-          .as("seed %d:%n%s", seed, standing())
-          .filteredOn(it -> it.startsWith("Potassium"))
-          .allMatch(it -> it.contains(last));
+      assertThat(chat.notes.values())
+          .noneMatch(it -> new String(it, ISO_8859_1).matches("(?s).*(Okafor|Sodium).*"));
     }
   }
 
-  @Test
-  void aCorrectionThatComesBeforeItsOwnSampleCostsNoOtherInTheEnd() throws Exception {
-    for (int seed = 0; seed < 400; seed++) {
-      Random random = new Random(seed);
-      List<Written> reports = new ArrayList<>();
-      int samples = 2 + seed % 2;
-      for (int i = 0; i <= samples; i++) {
-        String rest = i < samples ? "F|||20270108070" + i : "C";
-        String text = report(i, rest.substring(0, 1), "Glucose||10%d||||||%s".formatted(i, rest));
-        reports.add(new Written(text, "7N", List.of("Glucose: 10" + i)));
-      }
-      chat = new PaperChat();
-      chat.mishaps = random;
-
-      deliverAtRandom(reports, random, seed);
-
-      assertThat(valuesIn("7N"))
-          .as("seed %d", seed)
-          .isEqualTo(reports.stream().map(it -> it.values.getFirst()).toList());
-      assertThat(standing().replaceAll(".*\n" + Pattern.quote(Draft.IN_DOUBT), ""))
-          .as("seed %d", seed)
-          .doesNotContain("Glucose");
-    }
-  }
-
-  /** One measurement, whose group, time and site come and go. */
-  private static String describedAnyhow(int value, String status, Random random) {
-    return "Potassium|%s|%d|||HH|||%s|||%s||||||%s"
-        .formatted(
-            random.nextInt(5) == 0 ? "1" : "",
-            value,
-            status,
-            List.of("", "202701080845", "202701080855").get(random.nextInt(3)),
-            random.nextInt(5) == 0 ? "Arm" : "");
-  }
-
+  /** The third order has the first's number, and another patient. */
   private List<Written> write(Random random) {
-    List.of(values, statuses, knownWhileThere).forEach(Map::clear);
     List<Written> reports = new ArrayList<>();
-    String ward = WARDS.getFirst();
-    int count = random.nextInt(2, 7);
-    while (reports.size() < count) {
-      ward = random.nextInt(3) == 0 ? WARDS.get(random.nextInt(WARDS.size())) : ward;
-      List<String> results = new ArrayList<>();
-      List<String> sent = new ArrayList<>();
-      for (String analyte : ANALYTES.stream().filter(_ -> random.nextBoolean()).toList()) {
-        boolean wasFinal = !statuses.getOrDefault(analyte, "P").equals("P");
-        statuses.put(analyte, wasFinal ? "C" : random.nextBoolean() ? "P" : "F");
-        int value = 100 + reports.size();
-        values.put(analyte, analyte + ": " + value);
-        sent.add(values.get(analyte));
-        results.add(
-            "%s||%d|||%s|||%s"
-                .formatted(
-                    analyte, value, random.nextInt(4) == 0 ? "HH" : "", statuses.get(analyte)));
-      }
-      if (!results.isEmpty()) {
-        String text =
-            report(
-                reports.size(), random.nextInt(4) == 0 ? "A" : "", results.toArray(String[]::new));
-        reports.add(new Written(text.replace("7N", ward), ward, sent));
-        knownWhileThere.put(ward, Set.copyOf(values.keySet()));
-      }
+    for (int minute = random.nextInt(2, 9); minute > 0; minute--) {
+      int order = Math.max(0, random.nextInt(5) - 2);
+      var status = STATUSES.get(random.nextInt(STATUSES.size()));
+      String[] codes = status.getKey().split(",", -1);
+      String ward = WARDS.get(Math.max(0, random.nextInt(4) - 1));
+      String flag = random.nextInt(4) == 0 ? "HH" : "";
+      String message =
+          report(
+                  minute,
+                  codes[0],
+                  "K||10%d|||%s|||%s".formatted(minute, flag, codes[1]),
+                  "Sodium||139")
+              .replace("7N", ward)
+              .replace("A1", order == 1 ? "A2" : "A1")
+              .replace("H123||Okafor", order == 2 ? "H9||Lind" : "H123||Okafor");
+      var label = new ReportLabel(status.getValue(), "2027-01-08 09:0" + minute);
+      reports.add(new Written(message, order, ward, label, "K: 10" + minute));
     }
     return reports;
   }
 
-  private void deliverAtRandom(List<Written> reports, Random random, int seed)
+  /** Notes are put back only with nothing on its way, since the outbox would go back with them. */
+  private void deliver(List<Written> reports, Random random, boolean forgets)
       throws InterruptedException {
     List<Written> unanswered = new ArrayList<>(reports);
+    List<Map<String, byte[]>> copies = new ArrayList<>();
     for (int tries = 0; !unanswered.isEmpty(); tries++) {
-      assertThat(tries).as("seed %d", seed).isLessThan(2000);
+      assertThat(tries).isLessThan(5000);
+      copies.add(Map.copyOf(chat.notes));
+      if (forgets && random.nextInt(8) == 0) {
+        chat.settle();
+        chat.notes.clear();
+        chat.notes.putAll(copies.get(random.nextInt(copies.size())));
+      }
       Written report = reports.get(random.nextInt(reports.size()));
       try {
-        post(report.text);
+        post(report.message);
         unanswered.remove(report);
-        assertThat(chat.saved)
-            .filteredOn(it -> it.ward().equals(PaperChat.idOf(report.ward)))
-            .flatMap(it -> valuesOf(it.text()))
-            .as("what can be read once it is accepted, seed %d", seed)
-            .containsAll(report.values);
+        assertThat(copiesOf(report, report.ward)).as("once it is accepted").isNotEmpty();
       } catch (Rejection | PaperChat.Crash _) {
         if (random.nextBoolean()) {
           chat.settle();
         }
       }
     }
+    chat.settle();
   }
 
-  private void assertTrue(int seed) {
-    for (String ward : WARDS) {
-      assertThat(valuesIn(ward))
-          .as("%s, seed %d", ward, seed)
-          .doesNotHaveDuplicates()
-          .isSubsetOf(values.values())
-          .containsAll(
-              knownWhileThere.getOrDefault(ward, Set.of()).stream().map(values::get).toList());
-      assertThat(chat.standingIn(ward))
-          .as("%s, seed %d", ward, seed)
-          .allMatch(it -> it.urgent() || !it.text().contains("CRITICAL"))
-          .noneMatch(
-              it -> it.text().contains(Draft.IN_DOUBT) || it.text().contains(Draft.TOO_LATE));
+  private void check(Written report, String ward, List<Written> all, String which) {
+    List<Written> ofItsOrder = all.stream().filter(it -> it.order == report.order).toList();
+    boolean isSentHere = ofItsOrder.stream().anyMatch(it -> it.ward.equals(ward));
+    assertThat(copiesOf(report, ward)).as(which).hasSizeLessThanOrEqualTo(isSentHere ? 1 : 0);
+    for (Sent copy : copiesOf(report, ward)) {
+      assertThat(copy.text()).as(which).contains("Sodium: 139");
+      assertThat(copy.content().corrects()).as(which).isEmpty();
+      assertThat(copy.urgent() || !copy.text().contains("CRITICAL")).as(which).isTrue();
+      assertThat(chat.marksOn(copy).stream().map(this::describe))
+          .as(which)
+          .containsExactlyInAnyOrderElementsOf(
+              ofItsOrder.stream()
+                  .filter(it -> !it.equals(report))
+                  .map(it -> it.label + " " + copiesOf(it, ward).stream().findAny().map(Sent::id))
+                  .toList());
     }
-    assertThat(chat.notes.values())
-        .noneMatch(it -> new String(it, ISO_8859_1).matches("(?s).*(Okafor|Sodium).*"));
   }
 
-  private List<String> valuesIn(String ward) {
-    return standingIn(ward).stream().flatMap(it -> valuesOf(it).stream()).sorted().toList();
+  private String describe(OtherReport mark) {
+    return mark.label() + " " + mark.at().map(it -> chat.saved.get((int) it.place().index()).id());
   }
 
-  private static List<String> valuesOf(String text) {
-    return VALUE.matcher(text).results().map(MatchResult::group).toList();
+  private List<Sent> copiesOf(Written report, String ward) {
+    return chat.standingIn(ward).stream().filter(it -> it.text().contains(report.value)).toList();
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.Charset;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -61,12 +60,12 @@ class Hl7MessageTest {
         .containsExactly(
             """
             Okafor, Ada · H123 · born 1961-04-02 · 7N 12 B
-            Electrolytes · taken 2027-01-08 08:30 · order A1002
+            FINAL · Electrolytes · taken 2027-01-08 08:30 · order A1002 · sent 2027-01-08 09:15
             Potassium: 6.40 mmol/L (range 3.5-5.1) HH CRITICAL
               Note: Not haemolysed
             Sodium: 131 mmol/L (range 135-145) L\
             """,
-            "Lind, Bo · H124\nPRELIMINARY · CRP · order P9\nCRP: 4 mg/L preliminary");
+            "Lind, Bo · H124\nPRELIMINARY · CRP · order P9 · sent 2027-01-08 09:15\nCRP: 4 mg/L preliminary");
     assertThat(reports).map(Received::ward).containsExactly("7N", "");
     assertThat(reports).map(Received::critical).containsExactly(true, false);
   }
@@ -117,9 +116,9 @@ class Hl7MessageTest {
           NM|X||2.1|||LL|||F|||202701081200 => X: 2.1 LL CRITICAL (taken 2027-01-08 12:00)
           """)
   void noValueChangesItsMeaning(String fields, String words) throws Rejection {
-    List<String> results = read(MSH + PID + OBR + "OBX|1|" + fields).getFirst().results();
+    String results = resultsOf(read(MSH + PID + OBR + "OBX|1|" + fields).getFirst());
 
-    assertThat(String.join("\n", results).replace("\n", " / ")).isEqualTo(words);
+    assertThat(results.replace("\n", " / ")).isEqualTo(words);
   }
 
   @ParameterizedTest
@@ -132,7 +131,7 @@ class Hl7MessageTest {
   void aValueThatGoesOnInAnotherLineKeepsItsEndAndItsFlag(String rest) throws Rejection {
     Received report = read(MSH + PID + OBR + "OBX|1|FT|X||" + rest).getFirst();
 
-    assertThat(report.results()).containsExactly("X: DNA:\nPOS AA CRITICAL");
+    assertThat(resultsOf(report)).isEqualTo("X: DNA:\nPOS AA CRITICAL");
     assertThat(report.critical()).isTrue();
   }
 
@@ -171,19 +170,17 @@ class Hl7MessageTest {
     String fromAJapaneseName = named.contains("IR87") ? message.replace("LARK", "万田") : message;
 
     assertThat(
-            new Hl7Message(fromAJapaneseName.getBytes(charset)).reports(UTF_8).getFirst().results())
-        .containsExactly("X: 0.9 " + unit + "/uL LL CRITICAL");
+            resultsOf(
+                new Hl7Message(fromAJapaneseName.getBytes(charset)).reports(UTF_8).getFirst()))
+        .isEqualTo("X: 0.9 " + unit + "/uL LL CRITICAL");
   }
 
   @Test
-  void neitherOfTwoTimesInTheHourThatComesTwiceIsTheLater() {
-    ZoneId london = ZoneId.of("Europe/London");
+  void anAnswerEscapesWhatItRepeats() {
+    String controlId = "a\\F\\b\\S\\c\\T\\d\\R\\e\\E\\f";
 
-    assertThat(Times.millisOf("202710310150", "", london))
-        .isPresent()
-        .isEqualTo(Times.millisOf("202710310110", "", london));
-    assertThat(Times.millisOf("202710310150+0100", "", london).orElseThrow())
-        .isLessThan(Times.millisOf("202710310110", "202710310111+0000", london).orElseThrow());
+    assertThat(answerTo((MSH.replace("77", controlId) + PID + OBR).getBytes(UTF_8)))
+        .endsWith("MSA|AA|" + controlId + "\r");
   }
 
   @Test
@@ -261,6 +258,10 @@ class Hl7MessageTest {
 
   private static List<Received> read(String message) throws Rejection {
     return new Hl7Message(message.getBytes(UTF_8)).reports(UTF_8);
+  }
+
+  private static String resultsOf(Received report) {
+    return report.text().split("\n", 3)[2];
   }
 
   private static String answerTo(byte[] bytes) {

@@ -1,5 +1,6 @@
 package org.chainmail.connectors.hl7;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -39,6 +40,21 @@ abstract class Laboratory {
 
   List<String> standingIn(String ward) {
     return chat.standingIn(ward).stream().map(PaperChat.Sent::text).toList();
+  }
+
+  /** The marks on the only report in 7N that has these words. */
+  List<String> marksOn(String words) {
+    return marksOn(words, "7N");
+  }
+
+  List<String> marksOn(String words, String ward) {
+    PaperChat.Sent report =
+        chat.standingIn(ward).stream()
+            .filter(it -> it.text().contains(words))
+            .collect(onlyElement());
+    return chat.marksOn(report).stream()
+        .map(it -> it.words() + it.at().map(at -> ": see #" + at.place().index()).orElse(""))
+        .toList();
   }
 
   String standing() {

@@ -11,28 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OddReportsTest extends Laboratory {
   private static final String HAEMOGLOBIN = "OBR|2||B1|FBC\rOBX|1|NM|HB||52|||LL|||F\r";
 
-  @Test
-  void aCorrectionOfTheMainTextLeavesItsAddendumInDoubt() throws Exception {
-    post(
-        report(1, "F", "HIST||Benign||||||F"),
-        report(2, "F", "HIST||Margin involved||||||B"),
-        report(3, "C", "HIST||Atypical||||||C"));
-
-    assertThat(standing())
-        .contains("Margin involved\n" + Draft.IN_DOUBT, "Atypical")
-        .doesNotContain("Benign");
-  }
-
-  @Test
-  void aResultOfAnotherSiteOrTimeStrikesOutNoFinalOne() throws Exception {
-    String toTheSite = "||||||F" + "|".repeat(9);
-    post(
-        report(1, "A", "MRSA||Detected" + toTheSite + "Nose", "GLU||1.9||||||F"),
-        report(2, "F", "MRSA||Absent" + toTheSite + "Groin", "GLU||7.1||||||F|||202701081030"));
-
-    assertThat(standing()).contains("Detected (Nose)", "Absent (Groin)", "1.9", "7.1");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {"OBR|1||A1|UE\rORC|OC||A1\r", "ORC|CA||A1\rOBR|1||A1|UE\r", "ORC|OC||A1\r"})
@@ -46,7 +24,7 @@ class OddReportsTest extends Laboratory {
       chat = new PaperChat();
       post(report(1, "F", "K||6.1||||||F"), headOf(2) + rest);
 
-      assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT);
+      assertCancelled("K: 6.1");
       assertThat(standingIn("7N")).noneMatch(it -> it.contains("HB") && it.contains("CANCELLED"));
     }
   }
@@ -58,7 +36,8 @@ class OddReportsTest extends Laboratory {
         report(1, "F", "K||6.1||||||F"),
         headOf(2) + control + "\r" + HAEMOGLOBIN.replace("B1", "") + "ORC|OC||A1\r");
 
-    assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT, "HB: 52");
+    assertCancelled("K: 6.1");
+    assertThat(standing()).contains("HB: 52");
     assertThat(standingIn("7N")).noneMatch(it -> it.contains("HB") && it.contains("CANCELLED"));
   }
 
@@ -66,7 +45,7 @@ class OddReportsTest extends Laboratory {
   void aCancellationAlsoCoversAnEmptyRequestAfterIt() throws Exception {
     post(report(1, "F", "K||6.1||||||F"), headOf(2) + "ORC|OC||A\rOBR|1||A1|UE\r");
 
-    assertThat(standing()).contains("K: 6.1\n" + Draft.IN_DOUBT);
+    assertCancelled("K: 6.1");
   }
 
   @ParameterizedTest
@@ -111,14 +90,21 @@ class OddReportsTest extends Laboratory {
     assertThat(standing()).contains("Note:      Left\n  Note: Hip  1", "\n     Left\nHip  1");
   }
 
-  @Test
-  void aContradictionPutsEveryCopyOfTheValueInDoubt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORC|CA||A1\rOBR|1||A1|UE\rOBR|2||A1|BONE\r",
+        "OBR|1||A1|UE\rOBR|2||A1|BONE\rORC|CA||A1\r",
+        "ORC|CA||A1\rOBR|1|||UE\rOBR|2|||BONE\r"
+      })
+  void oneCancellationCoversEveryRequestOfItsNumber(String cancellation) throws Exception {
     post(
-        report(1, "F", "K||6.4||||||F|||202701080845"),
-        report(2, "F", "K||6.4||||||F|||202701080855"),
-        report(3, "F", "K||4.1||||||F|||202701080855"));
+        report(1, "F", "K||6.9") + "OBR|2||A1|BONE\rOBX|1|NM|CA||3.4\r",
+        headOf(2) + "OBR|3||A1|FBC" + "|".repeat(21) + "F\rOBX|1|NM|HB||52\r" + cancellation);
 
-    assertThat(standing().replaceAll(".*\n" + Draft.IN_DOUBT, "")).doesNotContain("K: ");
+    assertCancelled("K: 6.9");
+    assertCancelled("CA: 3.4");
+    assertThat(standingIn("7N")).noneMatch(it -> it.contains("HB") && it.contains("CANCELLED"));
   }
 
   @Test
@@ -160,5 +146,10 @@ class OddReportsTest extends Laboratory {
     post(report(1, "UNVERIFIED", "K||4.1||||||F"));
 
     assertThat(standing()).contains("The report's status: UNVERIFIED");
+  }
+
+  private void assertCancelled(String result) {
+    assertThat(marksOn(result))
+        .anyMatch(it -> it.startsWith("The laboratory CANCELLED this order"));
   }
 }

@@ -10,6 +10,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
@@ -20,8 +22,15 @@ final class PaperChat implements Chat {
     private static final long serialVersionUID = 1;
   }
 
-  record Sent(
-      ConversationId ward, SendId id, String text, boolean urgent, Optional<SendId> corrects) {}
+  record Sent(ConversationId ward, SendId id, Content content) {
+    String text() {
+      return content.text();
+    }
+
+    boolean urgent() {
+      return content.urgent();
+    }
+  }
 
   final List<Sent> saved = new ArrayList<>();
   final Set<SendId> withdrawn = new HashSet<>();
@@ -29,7 +38,6 @@ final class PaperChat implements Chat {
   final Map<String, byte[]> notes = new HashMap<>();
   final List<Patient> tags = new ArrayList<>();
   Random mishaps;
-  long nowMillis;
 
   /** Only a poster that has lost notes has reason to. */
   boolean mayRepeat;
@@ -43,8 +51,23 @@ final class PaperChat implements Chat {
 
   List<Sent> standingIn(String ward) {
     return saved.stream()
-        .filter(it -> it.ward.equals(idOf(ward)) && !isCorrected(it) && !withdrawn.contains(it.id))
+        .filter(it -> it.ward.equals(idOf(ward)) && !withdrawn.contains(it.id))
         .toList();
+  }
+
+  /** What a reader shows on it. An index counts through all wards. */
+  List<OtherReport> marksOn(Sent report) {
+    List<OtherReport> later = new ArrayList<>();
+    for (Sent lister : saved) {
+      for (OtherReport it : lister.content.otherReports()) {
+        if (lister.ward.equals(report.ward) && it.at().equals(Optional.of(postOf(report).at()))) {
+          later.add(
+              new OtherReport(
+                  it.label(), it.own(), it.isOfAnotherTest(), Optional.of(postOf(lister).at())));
+        }
+      }
+    }
+    return OtherReport.merged(report.content.otherReports(), later);
   }
 
   void settle() {
@@ -63,22 +86,16 @@ final class PaperChat implements Chat {
       }
 
       @Override
-      public void save(
-          SendId send, String text, Patient patient, boolean urgent, Optional<Place> earlier)
-          throws Rejection {
+      public void save(SendId send, Content content, Patient patient) throws Rejection {
         mayCrash();
-        if (saved.stream().anyMatch(it -> it.id.equals(send) && it.text.equals(text))
-            && mayRepeat) {
+        if (mayRepeat && saved.stream().anyMatch(it -> it.id.equals(send))) {
           return;
         }
-        Optional<SendId> corrects = earlier.map(it -> newestOf(saved.get((int) it.index())).id);
         tags.add(patient);
         if (fateOf(send) != Fate.Unsaved.NEVER_SENT) {
           throw new AssertionError("an id is used twice");
         }
-        boolean wasUrgent =
-            saved.stream().anyMatch(it -> it.urgent && corrects.equals(Optional.of(it.id)));
-        Sent sent = new Sent(id, send, text, urgent || wasUrgent, corrects);
+        Sent sent = new Sent(id, send, Content.in(content.toPayload()).orElseThrow());
         if (closed.contains(id) || strikes(8)) {
           refused.add(send);
           throw Rejection.error("it was refused");
@@ -102,11 +119,7 @@ final class PaperChat implements Chat {
   public Fate fateOf(SendId send) {
     for (Sent sent : saved) {
       if (sent.id.equals(send)) {
-        return new Fate.Saved(
-            postOf(sent).place(),
-            nowMillis,
-            Optional.of(sent.text).filter(_ -> !withdrawn.contains(send)),
-            Optional.of(postOf(newestOf(sent))).filter(_ -> isCorrected(sent)));
+        return new Fate.Saved(sent.text(), standingFor(postOf(sent).at().place()));
       }
     }
     if (pending.stream().anyMatch(it -> it.id.equals(send))) {
@@ -122,21 +135,14 @@ final class PaperChat implements Chat {
 
   @Override
   public Optional<Post> standingFor(Place own) {
-    return Optional.of(newestOf(saved.get((int) own.index())))
+    return Optional.of(saved.get((int) own.index()))
         .filter(it -> !withdrawn.contains(it.id))
         .map(this::postOf);
   }
 
   private Post postOf(Sent sent) {
-    return new Post(new Place(sent.ward, saved.indexOf(sent)), sent.id, sent.text);
-  }
-
-  private Sent newestOf(Sent sent) {
-    return saved.reversed().stream()
-        .filter(it -> it.corrects.equals(Optional.of(sent.id)))
-        .findFirst()
-        .map(this::newestOf)
-        .orElse(sent);
+    Place place = new Place(sent.ward, saved.indexOf(sent));
+    return new Post(new OtherReport.Posted(place, Names.hashOf(sent.id)), sent.id, sent.content);
   }
 
   @Override
@@ -151,10 +157,6 @@ final class PaperChat implements Chat {
           mayCrash();
           notes.put(name, note);
         });
-  }
-
-  private boolean isCorrected(Sent sent) {
-    return saved.stream().anyMatch(it -> it.corrects.equals(Optional.of(sent.id)));
   }
 
   private void mayCrash() {

@@ -25,7 +25,7 @@ record CollectionTurn(int place, int workers) {
     long last = workload.phaseStartMicros(warmUpPhases) - MARGIN_MICROS;
     return workers == 1 || last <= 0
         ? OptionalLong.empty()
-        : OptionalLong.of((long) (last * (1 - (1 - FIRST_SHARE) * place / (workers - 1))));
+        : OptionalLong.of(Math.round(last * (1 - (1 - FIRST_SHARE) * place / (workers - 1))));
   }
 
   void take(Workload workload, RunClock clock) {

@@ -234,12 +234,11 @@ final class RequestRouter {
     }
   }
 
-  /** A device asks for an awaited sync only once its first has been slow. */
+  /** A device that holds nothing needs a listing in any case. */
   private boolean mayResume(DeviceFrame frame) {
     Sync sync = frame.getSync();
     return sync.getHeldCount() > 0
         && sync.getFrom().isEmpty()
-        && !sync.getAwaited()
         && frame.getSerializedSize() <= MOST_RESUMED_BYTES
         && roster.level().isAtLeast(Level.FOUR);
   }

@@ -86,6 +86,7 @@ class ResumptionsTest {
 
   private void answerAll(Resume request) {
     Resumed.Builder answer = Resumed.newBuilder().setTicket(request.getTicket());
-    resumptions.onAnswer(answer.setAnswered(request.getDevicesCount()).build(), now).orElseThrow();
+    answer.setAnswered(request.getDevicesCount());
+    assertThat(resumptions.onAnswer(answer.build(), now)).isPresent();
   }
 }

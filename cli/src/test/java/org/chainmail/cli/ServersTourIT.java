@@ -38,6 +38,10 @@ class ServersTourIT {
     tour.run("new \"Ward 7\" --home ada");
     tour.write("scan.txt", "the scan");
     tour.run("send \"Ward 7\" \"the notes\" --file scan.txt --home ada");
+    tour.run("cluster slowest --limit 3 --within 600", "Of all messages", "ada", "n1");
+    tour.run("cluster slowest --json", "\"held\":{\"stage\"");
+    tour.run("cluster busiest --limit 3 --within 600", "SENDER", "ada");
+    tour.exits(Exit.USAGE, "cluster busiest --limit 0", "--limit must be");
     change();
     restore();
     tour.leaveTo(OperatorsIT.class, "cluster restart --three-authorities");

@@ -42,7 +42,7 @@ final class Tour implements AutoCloseable {
       return switch (command) {
         case "authority", "page" -> STAFF;
         case "up", "down", "cluster", "node", "witness" -> SERVERS;
-        case "bench", "bench-worker", "chaos", "sim", "demo" -> TOOLS;
+        case "bench", "bench-worker", "bench-probe", "chaos", "sim", "demo" -> TOOLS;
         default -> CHAT;
       };
     }

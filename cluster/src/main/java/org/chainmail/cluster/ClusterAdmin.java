@@ -95,6 +95,10 @@ public final class ClusterAdmin implements AutoCloseable {
                     command.hasStatus() ? "gave its status" : "carried out the command", reasons));
   }
 
+  public Identity operator() {
+ return operator;
+}
+
   /** If so, a failure since then does not undo it. */
   public boolean wasLastOrderAccepted() {
     return wasLastOrderAccepted;

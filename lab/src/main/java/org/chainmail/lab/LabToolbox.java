@@ -1,5 +1,6 @@
 package org.chainmail.lab;
 
+import org.chainmail.lab.bench.BenchProbeCommand;
 import java.util.List;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.lab.bench.BenchCommand;
@@ -17,6 +18,6 @@ public final class LabToolbox implements Toolbox {
         SimCommand.class,
         DemoCommand.class,
         BenchCommand.class,
-        BenchWorkerCommand.class);
+        BenchWorkerCommand.class, BenchProbeCommand.class);
   }
 }

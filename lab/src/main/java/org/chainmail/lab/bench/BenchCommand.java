@@ -86,6 +86,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Starts no workers, and waits here for those of 'bench-worker'. Needs --dir.")
   @Nullable HostAndPort listen;
 
+  @Option(
+      names = "--probe-port",
+      paramLabel = "PORT",
+      description = "Where 'bench-probe' listens on each host. A run on one machine needs none.")
+  int probePort;
+
   @Mixin WorkerOptions workerOptions;
 
   @Option(
@@ -172,6 +178,7 @@ public final class BenchCommand implements Callable<Integer> {
     require(
         workers >= 0 && workerOptions.threads >= 0,
         "--workers and --worker-threads must be above 0");
+    require(probePort >= 0 && probePort <= 65_535, "--probe-port must be a port");
     require(
         listen == null || dir != null,
         "--listen needs --dir, a folder of which the workers have a copy");
@@ -243,7 +250,7 @@ public final class BenchCommand implements Callable<Integer> {
           own.hosts
               .plan(cluster, run.workload(), faults.victims(), troublemakers, console)
               .andThen(faults.plan(cluster, network, troublemakers, console));
-      Results results = new Coordinator(run, cluster, crew, console).conduct(trouble);
+      Results results = new Coordinator(run, cluster, crew, console).conduct(trouble, probePort);
       crew.dismiss();
       JsonNode report = Report.of(results);
       publish(report);

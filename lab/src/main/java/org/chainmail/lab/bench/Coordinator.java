@@ -53,7 +53,7 @@ final class Coordinator {
   void rehearse() throws IOException, InterruptedException {
     console.say("rehearsing, so that Java compiles its code before time 0");
     console.setQuiet(true);
-    Results results = conduct(_ -> {});
+    Results results = conduct(_ -> {}, 0);
     console.setQuiet(false);
     if (!results.isSound()) {
       throw new BenchException(
@@ -66,17 +66,19 @@ final class Coordinator {
   }
 
   /** {@code faults} is started at time 0, with the run's clock. */
-  Results conduct(Consumer<LongSupplier> faults) throws IOException, InterruptedException {
+  Results conduct(Consumer<LongSupplier> faults, int probePort) throws IOException, InterruptedException {
     long beganNanos = System.nanoTime();
     prepare();
     Duration setUp = Duration.ofNanos(System.nanoTime() - beganNanos);
     Workload workload = run.workload();
     try (ServerUsage relays = new ServerUsage(cluster.nodes(), workload);
-        ServerUsage witnesses = new ServerUsage(cluster.witnesses(), workload)) {
+        ServerUsage witnesses = new ServerUsage(cluster.witnesses(), workload);
+ Tracing tracing = new Tracing(cluster, crew, probePort)) {
       zeroNanos = System.nanoTime() + HEAD_START.toNanos();
       crew.tell(_ -> Order.newBuilder().setStartNanos(zeroNanos));
       relays.start(this::nowMicros);
       witnesses.start(this::nowMicros);
+      tracing.start(workload, this::nowMicros);
       faults.accept(this::nowMicros);
       console.say(
           String.format(
@@ -93,6 +95,7 @@ final class Coordinator {
       crew.tell(_ -> Order.newBuilder().setStop(true));
       relays.stop(this::nowMicros);
       witnesses.stop(this::nowMicros);
+      tracing.stop();
       Results.Servers servers =
           new Results.Servers(
               cluster.nodes().size(),
@@ -100,7 +103,7 @@ final class Coordinator {
               relays,
               witnesses,
               relays.largestResidentBytes());
-      return gather(servers, setUp);
+      return gather(servers, setUp, tracing);
     }
   }
 
@@ -169,7 +172,7 @@ final class Coordinator {
         || crew.sum(progress -> progress.getFinished() ? 1 : 0) == crew.present();
   }
 
-  private Results gather(Results.Servers servers, Duration setUp) throws InterruptedException {
+  private Results gather(Results.Servers servers, Duration setUp, Tracing tracing) throws InterruptedException {
     console.say("checking the answers");
     List<Outcomes> outcomes = new ArrayList<>();
     crew.collect(() -> {}, notice -> outcomes.add(notice.getOutcomes()));
@@ -190,7 +193,7 @@ final class Coordinator {
               .setProcess("worker " + tallies.size());
           tallies.add(kept.build());
         });
-    return new Results(run, figures, book, book.writeTo(figures), tallies, servers, setUp);
+    return new Results(run, figures, book, book.writeTo(figures), tallies, servers, setUp, tracing.join(tallies, zeroNanos));
   }
 
   private long nowMicros() {

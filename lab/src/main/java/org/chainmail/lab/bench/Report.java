@@ -76,6 +76,8 @@ final class Report {
     Report report = new Report(results);
     report.addSettings();
     report.addTimes();
+    new TraceReport(results.traced(), report.figures.get(Figures.DELIVERY))
+        .addTo(report.json, results.run().assignment().getSiteRoundTripsMsCount() > 0);
     report.addRates();
     report.addCosts();
     report.addFrames();
@@ -322,7 +324,7 @@ final class Report {
     return number(values.average().orElse(Double.NaN));
   }
 
-  private static ObjectNode times(Latencies samples) {
+  static ObjectNode times(Latencies samples) {
     ObjectNode node = JsonNodeFactory.instance.objectNode().put("count", samples.count());
     node.set("p50_ms", millis(samples, 50));
     node.set("p99_ms", millis(samples, 99));

@@ -38,6 +38,7 @@ final class ReportText {
       text.printTimeline("/hit_delivery_p99_ms/" + name, "the same, through " + name);
     }
     BadSeconds.print(report, out);
+    TraceText.print(report, out);
     text.printBudget();
     text.printFrames();
     text.printHosts();
@@ -67,6 +68,10 @@ final class ReportText {
     for (String name : Report.TIMES) {
       row(name.replace('_', ' '), report.get(name));
       if (name.equals(Figures.DELIVERY)) {
+        row("  the traced sample", report.get("delivery_traced"));
+        row("  that, less the generator", report.get("delivery_less_generator"));
+        row("  the limit", report.get("limit"));
+        row("  a bare probe", report.get("bare_probe"));
         rows("delivery_by_phase", "phase");
         rows("delivery_by_kind", "kind");
       } else if (name.equals(Figures.SAVED)) {
@@ -260,11 +265,11 @@ final class ReportText {
         : decimals(value, value.asDouble() < 100 ? "%.2f" : "%,.0f");
   }
 
-  private static String millis(JsonNode value) {
+  static String millis(JsonNode value) {
     return decimals(value, "%.1f");
   }
 
-  private static String decimals(JsonNode value, String format) {
+  static String decimals(JsonNode value, String format) {
     if (value.isNull()) {
       return "-";
     }

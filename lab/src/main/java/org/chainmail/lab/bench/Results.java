@@ -18,7 +18,7 @@ record Results(
     SendBook.Totals totals,
     List<Tally> tallies,
     Servers servers,
-    Duration setUp) {
+    Duration setUp, Tracing.Findings traced) {
 
   /** The cluster, and what it used between time 0 and the end. */
   record Servers(

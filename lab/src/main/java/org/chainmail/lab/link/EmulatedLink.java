@@ -1,5 +1,7 @@
 package org.chainmail.lab.link;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -23,6 +25,9 @@ public final class EmulatedLink implements Route {
   private boolean cut;
   private int awaitedSends;
   private long bytesDown;
+  private long lastReadNanos;
+  private long lastDueDownNanos;
+  private @Nullable LongConsumer nextUp;
 
   public EmulatedLink(LinkClass link, SplittableRandom random, Ticker ticker) {
     this(link, random, ticker, _ -> Detour.NONE);
@@ -73,6 +78,33 @@ public final class EmulatedLink implements Route {
   /** All that the device has been sent, TLS included. */
   public long bytesDown() {
     return bytesDown;
+  }
+
+  /** When bytes were last read from one of its sockets. */
+  public long lastReadNanos() {
+    return lastReadNanos;
+  }
+
+  /** When those are due at the device. */
+  public long lastDueDownNanos() {
+    return lastDueDownNanos;
+  }
+
+  /** Is told when the next bytes that the device writes are due at their socket. */
+  public void onNextUp(LongConsumer listener) {
+    nextUp = nextUp == null ? listener : nextUp.andThen(listener);
+  }
+
+  void noteRead(long nowNanos, long dueNanos) {
+    lastReadNanos = nowNanos;
+    lastDueDownNanos = dueNanos;
+  }
+
+  void noteWrite(long dueNanos) {
+    if (nextUp != null) {
+      nextUp.accept(dueNanos);
+      nextUp = null;
+    }
   }
 
   Detour detourTo(SocketAddress server) {

@@ -131,6 +131,7 @@ final class LinkHandler extends ChannelDuplexHandler {
     }
     long now = System.nanoTime();
     long due = arrivalUp(now, bytes.readableBytes());
+    link.noteWrite(due);
     if (up.isClear(due, now)) {
       ctx.write(bytes, promise);
     } else {
@@ -163,6 +164,7 @@ final class LinkHandler extends ChannelDuplexHandler {
       int length = bytes.readableBytes();
       long now = System.nanoTime();
       long due = arrivalDown(now, length);
+      link.noteRead(now, due);
       // Decrypting now, while the bytes are in the cache, leaves less to copy and to hold.
       Runnable arrival =
           direct != null && sealedReadsComing == 0

@@ -17,7 +17,7 @@ import org.chainmail.wire.relay.RelayFrame;
  */
 public final class TraceKeys {
   /** One entry in this many is in the sample. */
-  public static final int SAMPLE = 64;
+  public static final int SAMPLE = 16;
 
   private static final long[] NONE = {};
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.bench.worker;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -247,6 +248,11 @@ final class Fleet {
           lane.loop()
               .schedule(() -> lane.frames().setCounting(false), end - now, TimeUnit.MICROSECONDS);
     }
+  }
+
+  void watchLoops() {
+    BooleanSupplier isOver = () -> stage.isOver(stage.clock.nowMicros());
+    lanes.forEach(lane -> lane.loop().execute(() -> lane.watch().start(lane.loop(), isOver)));
   }
 
   void writeFramesTo(Tally.Builder tally) {

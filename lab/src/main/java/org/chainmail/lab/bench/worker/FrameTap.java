@@ -93,6 +93,13 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
             : kind == RelayFrame.SHORT_PUSH_FIELD_NUMBER
                 ? shared.expand(content, expander)
                 : shared.share(content);
+    if (expander != null && whole.isSampled()) {
+      Runnable noteHanded = actor.trace.onRead(whole.bytes);
+      return () -> {
+        noteHanded.run();
+        onFrame(whole);
+      };
+    }
     return () -> onFrame(whole);
   }
 
@@ -127,16 +134,17 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
 
   @Override
   public void write(ChannelHandlerContext ctx, Object message, ChannelPromise promise) {
+ ChannelPromise written = promise;
     if (message instanceof BinaryWebSocketFrame frame) {
-      counts.onSent(
-          server,
-          ByteBufUtil.getBytes(
+      byte[] bytes = ByteBufUtil.getBytes(
               frame.content(),
               frame.content().readerIndex(),
               frame.content().readableBytes(),
-              false));
+              false);
+      counts.onSent(server, bytes);
+      written = server == ServerRole.RELAY ? actor.trace.onLeaving(bytes, promise) : promise;
     }
-    ctx.write(message, promise);
+    ctx.write(message, written);
   }
 
   private ChannelHandlerContext context() {

@@ -1,5 +1,6 @@
 package org.chainmail.lab.bench.worker;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,6 +64,27 @@ final class Judge {
         }
       }
       tally.addSlowestMicros(slowest);
+    }
+  }
+
+  interface DeliveryVisitor {
+    void visit(int send, int device, long atMicros, int tookMicros);
+  }
+
+  /** Those of some sends that came, and that count in {@link Figures#DELIVERY}. */
+  void forEachHeadlineDelivery(IntPredicate ofSend, DeliveryVisitor visitor) {
+    for (int message = 0; message < ledger.messages(); message++) {
+      long at = ledger.atMicros(message);
+      if (ofSend.test(ledger.number(message))
+          && ledger.kind(message) != DeliveryBook.RACE
+          && workload.isMeasured(at)) {
+        for (int slot = ledger.firstSlot(message); slot < ledger.firstSlot(message + 1); slot++) {
+          int took = sample(message, slot);
+          if (took != Latencies.NONE && took != Latencies.INFINITE) {
+            visitor.visit(ledger.number(message), ledger.device(slot), at, took);
+          }
+        }
+      }
     }
   }
 

@@ -7,13 +7,13 @@ import java.util.List;
 import org.chainmail.lab.link.Ticker;
 
 /** One event loop, and what its devices have in common. */
-record Lane(Ticker ticker, LoopDeliveries sightings, FrameCounts frames) {
+record Lane(Ticker ticker, LoopDeliveries sightings, FrameCounts frames, LoopWatch watch) {
   static List<Lane> of(EventLoopGroup group) {
     List<Lane> lanes = new ArrayList<>();
     group.forEach(
         loop ->
             lanes.add(
-                new Lane(new Ticker((EventLoop) loop), new LoopDeliveries(), new FrameCounts())));
+                new Lane(new Ticker((EventLoop) loop), new LoopDeliveries(), new FrameCounts(), new LoopWatch())));
     return List.copyOf(lanes);
   }
 

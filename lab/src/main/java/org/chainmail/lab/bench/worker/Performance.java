@@ -49,6 +49,7 @@ final class Performance {
     players.values().forEach(Player::start);
     readers.start();
     fleet.countFrames();
+ fleet.watchLoops();
   }
 
   private void play(Event event) {
@@ -150,6 +151,7 @@ final class Performance {
     judge.timeDeliveries(stage.cohorts, figures, tally);
     judge.explainUndelivered(device -> fleet.actor(device).lastTrouble(), tally);
     judge.timeCatchUps(catchUps(), figures);
+    tally.setTraces(stage.traces.finish(judge, stage.cast));
     judge.checkOrder(stage.findings);
     judge.checkReaders(stage.findings);
     replacements.checkLandings(fates.getLandingsList());

@@ -48,7 +48,11 @@ final class RunClock {
   }
 
   long nowMicros() {
-    return (local.getAsLong() + offsetNanos - zeroNanos) / 1000;
+    return microsAt(local.getAsLong());
+ }
+
+ long microsAt(long localNanos) {
+ return (localNanos + offsetNanos - zeroNanos) / 1000;
   }
 
   /** The most that this clock can have been wrong by, at any adjustment since the start. */

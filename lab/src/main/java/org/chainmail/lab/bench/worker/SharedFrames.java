@@ -1,5 +1,8 @@
 package org.chainmail.lab.bench.worker;
 
+import org.chainmail.relay.trace.TraceKeys;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -37,6 +40,7 @@ final class SharedFrames {
     final byte[] bytes;
 
     private int kind = -1;
+ private @Nullable Boolean sampled;
     volatile @Nullable Push push;
     private volatile @Nullable Expanded expanded;
 
@@ -47,6 +51,16 @@ final class SharedFrames {
 
     Frame(byte[] bytes) {
       this.bytes = bytes;
+    }
+
+    /** Whether it delivers an entry that is traced. */
+    boolean isSampled() {
+      if (sampled == null) {
+        sampled =
+            Arrays.stream(TraceKeys.inFrame(UnsafeByteOperations.unsafeWrap(bytes)))
+                .anyMatch(TraceKeys::isSampled);
+      }
+      return sampled;
     }
 
     int kind() {

@@ -26,6 +26,7 @@ final class WorkerContext {
   final Cohorts cohorts;
   final Detours detours;
   final SharedFrames frames = new SharedFrames();
+  final TraceLog traces = new TraceLog();
   final Findings findings = new Findings();
 
   final LongAdder readingFailures = new LongAdder();

@@ -26,8 +26,8 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommands.Show.class,
- TrafficCommands.Slowest.class,
- TrafficCommands.Busiest.class,
+      TrafficCommands.Slowest.class,
+      TrafficCommands.Busiest.class,
       ProcessCommands.Start.class,
       ProcessCommands.Stop.class,
       ProcessCommands.Restart.class,

@@ -57,7 +57,8 @@ final class TrafficCommands {
       }
       TraceSurvey survey = TraceSurvey.of(nodes, session.admin().operator(), within);
       unread.putAll(survey.unread());
-      unread.forEach((node, why) -> tell("What passed through %s is missing: %s".formatted(node, why)));
+      unread.forEach(
+          (node, why) -> tell("What passed through %s is missing: %s".formatted(node, why)));
       if (survey.unread().size() == nodes.size()) {
         throw new CommandFailure("No node gave its trace.");
       }
@@ -92,7 +93,8 @@ final class TrafficCommands {
 
     private static TextTable messages(List<RecentTraffic.Slow> slowest, JsonObject json) {
       TextTable table =
-          new TextTable("MS", "AGO S", "CONVERSATION", "SENDER", "PUSHES", "HELD MS", "STAGE", "NODE");
+          new TextTable(
+              "MS", "AGO S", "CONVERSATION", "SENDER", "PUSHES", "HELD MS", "STAGE", "NODE");
       List<JsonObject> rows = new ArrayList<>();
       for (RecentTraffic.Slow slow : slowest) {
         Passage.Leg held = slow.longestLeg();

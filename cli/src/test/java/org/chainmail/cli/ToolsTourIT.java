@@ -92,15 +92,19 @@ class ToolsTourIT {
   private void benchOnAGivenCluster() throws IOException {
     String address = "127.0.0.1:" + Ports.freeBlock(1);
     int probePort = Ports.freeBlock(1);
- Typed probe = tour.start("bench-probe --dir cluster --listen 127.0.0.1:" + probePort);
+    Typed probe = tour.start("bench-probe --dir cluster --listen 127.0.0.1:" + probePort);
     Typed bench =
         tour.start(
             "bench smoke.json --scale 0.5 --rate-factor 0.5 --history-cap 20 --no-rehearsal --json-out run.json --dir cluster --light --victim w3 --slow-at 3 --slow-share 0.5 --return-at 4 --workers 1 --listen "
-                + address + " --probe-port " + probePort);
+                + address
+                + " --probe-port "
+                + probePort);
     tour.run("bench-worker --dir cluster --processes 1 --allow-starved --coordinator " + address);
     var _ = bench.exitStatus();
- probe.kill();
- assertThat(Files.readString(folder.resolve("run.json"))).as(probe.err()).containsPattern("\"bare_probe\":\\{\"count\":[1-9]");
+    probe.kill();
+    assertThat(Files.readString(folder.resolve("run.json")))
+        .as(probe.err())
+        .containsPattern("\"bare_probe\":\\{\"count\":[1-9]");
     assertThat(
             new ObjectMapper()
                 .readTree(folder.resolve("run.json").toFile())

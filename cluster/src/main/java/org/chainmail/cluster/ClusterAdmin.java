@@ -96,8 +96,8 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   public Identity operator() {
- return operator;
-}
+    return operator;
+  }
 
   /** If so, a failure since then does not undo it. */
   public boolean wasLastOrderAccepted() {

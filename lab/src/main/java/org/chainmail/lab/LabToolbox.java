@@ -1,9 +1,9 @@
 package org.chainmail.lab;
 
-import org.chainmail.lab.bench.BenchProbeCommand;
 import java.util.List;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.lab.bench.BenchCommand;
+import org.chainmail.lab.bench.BenchProbeCommand;
 import org.chainmail.lab.bench.BenchWorkerCommand;
 import org.chainmail.lab.chaos.ChaosCommand;
 import org.chainmail.lab.demo.DemoCommand;
@@ -18,6 +18,7 @@ public final class LabToolbox implements Toolbox {
         SimCommand.class,
         DemoCommand.class,
         BenchCommand.class,
-        BenchWorkerCommand.class, BenchProbeCommand.class);
+        BenchWorkerCommand.class,
+        BenchProbeCommand.class);
   }
 }

@@ -1,9 +1,9 @@
 package org.chainmail.cluster.trace;
 
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -86,7 +86,10 @@ public final class RecentTraffic {
 
   /** Each node has one of each, read from {@code nowMicros} on. */
   public RecentTraffic(
-      Collection<NodeStamps> all, Collection<NodeStamps> samples, long nowMicros, long withinMicros) {
+      Collection<NodeStamps> all,
+      Collection<NodeStamps> samples,
+      long nowMicros,
+      long withinMicros) {
     this.nowMicros = nowMicros;
     allSinceMicros = completeSince(all, nowMicros - withinMicros);
     sampleSinceMicros = Math.min(allSinceMicros, completeSince(samples, nowMicros - withinMicros));
@@ -97,7 +100,9 @@ public final class RecentTraffic {
   }
 
   private static long completeSince(Collection<NodeStamps> nodes, long earliestMicros) {
-    return nodes.stream().mapToLong(NodeStamps::completeSinceMicros).reduce(earliestMicros, Math::max);
+    return nodes.stream()
+        .mapToLong(NodeStamps::completeSinceMicros)
+        .reduce(earliestMicros, Math::max);
   }
 
   private void noteArrival(Stamp stamp) {
@@ -141,7 +146,8 @@ public final class RecentTraffic {
             .collect(Collectors.toMap(it -> it.arrival.key(), Function.identity()));
     List<Slow> slow = new ArrayList<>();
     Journey.join(both, stamp -> chosen.containsKey(stamp.key()))
-        .forEach((key, journey) -> slow.add(describe(Objects.requireNonNull(chosen.get(key)), journey)));
+        .forEach(
+            (key, journey) -> slow.add(describe(Objects.requireNonNull(chosen.get(key)), journey)));
     slow.sort(Comparator.comparingLong(it -> -it.passage.micros()));
     return slow;
   }
@@ -149,7 +155,8 @@ public final class RecentTraffic {
   private Slow describe(Attempt attempt, Journey journey) {
     Passage passage = new Passage(attempt.arrival.node(), attempt.arrival.micros());
     journey.extend(passage, attempt.lastWrite(), attempt.lastWrite().micros());
-    return new Slow(attempt.origin(), nowMicros - attempt.arrival.micros(), attempt.pushes(), passage);
+    return new Slow(
+        attempt.origin(), nowMicros - attempt.arrival.micros(), attempt.pushes(), passage);
   }
 
   /** The most first. */
@@ -165,7 +172,8 @@ public final class RecentTraffic {
   }
 
   private static Stopped stopAfter(Stamp last) {
-    return new Stopped(Journey.stageBefore(Step.values()[last.step().ordinal() + 1]), last.node(), 0);
+    return new Stopped(
+        Journey.stageBefore(Step.values()[last.step().ordinal() + 1]), last.node(), 0);
   }
 
   /** By their attempts, in the time for which it has every entry. */
@@ -175,7 +183,8 @@ public final class RecentTraffic {
       Load one = new Load(name.apply(each.origin()), 1, Math.min(1, each.pushes()), each.pushes());
       loads.merge(one.name, one, Load::plus);
     }
-    Comparator<Load> order = Comparator.comparingLong(Load::attempts).thenComparingLong(Load::pushes);
+    Comparator<Load> order =
+        Comparator.comparingLong(Load::attempts).thenComparingLong(Load::pushes);
     return loads.values().stream().collect(Comparators.greatest(count, order));
   }
 }

@@ -9,16 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.trace.TracePage;
 import org.chainmail.relay.trace.TraceQuery;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.transport.Connection;
-import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.wire.relay.RelayFrame;
 
 /** An operator's connection to one node's trace. For one thread, and no use after a failure. */
 public final class TraceReader implements AutoCloseable {
@@ -40,7 +40,8 @@ public final class TraceReader implements AutoCloseable {
   }
 
   /** Adds what the node has stamped since the last reading into those stamps, and gives them. */
-  public NodeStamps read(TraceQuery.Of trace, NodeStamps into) throws IOException, InterruptedException {
+  public NodeStamps read(TraceQuery.Of trace, NodeStamps into)
+      throws IOException, InterruptedException {
     for (int i = 0; i < CLOCK_TRIPS; i++) {
       ask(TraceQuery.Of.CLOCK_ONLY, into);
     }
@@ -49,7 +50,7 @@ public final class TraceReader implements AutoCloseable {
     for (long end = page.getEnd(); page.getNext() < Math.min(end, page.getEnd()); ) {
       page = ask(trace, into);
     }
- return into;
+    return into;
   }
 
   private TracePage ask(TraceQuery.Of trace, NodeStamps into)

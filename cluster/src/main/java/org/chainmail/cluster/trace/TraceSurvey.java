@@ -11,9 +11,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.relay.trace.TraceQuery;
 import org.chainmail.wire.identity.Identity;
-import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
 

@@ -1,11 +1,11 @@
 package org.chainmail.lab.bench;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import com.google.common.net.HostAndPort;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.lab.bench.probe.ProbeAgent;
 import org.chainmail.wire.transport.Transport;

@@ -66,14 +66,15 @@ final class Coordinator {
   }
 
   /** {@code faults} is started at time 0, with the run's clock. */
-  Results conduct(Consumer<LongSupplier> faults, int probePort) throws IOException, InterruptedException {
+  Results conduct(Consumer<LongSupplier> faults, int probePort)
+      throws IOException, InterruptedException {
     long beganNanos = System.nanoTime();
     prepare();
     Duration setUp = Duration.ofNanos(System.nanoTime() - beganNanos);
     Workload workload = run.workload();
     try (ServerUsage relays = new ServerUsage(cluster.nodes(), workload);
         ServerUsage witnesses = new ServerUsage(cluster.witnesses(), workload);
- Tracing tracing = new Tracing(cluster, crew, probePort)) {
+        Tracing tracing = new Tracing(cluster, crew, probePort)) {
       zeroNanos = System.nanoTime() + HEAD_START.toNanos();
       crew.tell(_ -> Order.newBuilder().setStartNanos(zeroNanos));
       relays.start(this::nowMicros);
@@ -172,7 +173,8 @@ final class Coordinator {
         || crew.sum(progress -> progress.getFinished() ? 1 : 0) == crew.present();
   }
 
-  private Results gather(Results.Servers servers, Duration setUp, Tracing tracing) throws InterruptedException {
+  private Results gather(Results.Servers servers, Duration setUp, Tracing tracing)
+      throws InterruptedException {
     console.say("checking the answers");
     List<Outcomes> outcomes = new ArrayList<>();
     crew.collect(() -> {}, notice -> outcomes.add(notice.getOutcomes()));
@@ -193,7 +195,15 @@ final class Coordinator {
               .setProcess("worker " + tallies.size());
           tallies.add(kept.build());
         });
-    return new Results(run, figures, book, book.writeTo(figures), tallies, servers, setUp, tracing.join(tallies, zeroNanos));
+    return new Results(
+        run,
+        figures,
+        book,
+        book.writeTo(figures),
+        tallies,
+        servers,
+        setUp,
+        tracing.join(tallies, zeroNanos));
   }
 
   private long nowMicros() {

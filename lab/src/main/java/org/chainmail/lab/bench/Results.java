@@ -18,7 +18,8 @@ record Results(
     SendBook.Totals totals,
     List<Tally> tallies,
     Servers servers,
-    Duration setUp, Tracing.Findings traced) {
+    Duration setUp,
+    Tracing.Findings traced) {
 
   /** The cluster, and what it used between time 0 and the end. */
   record Servers(

@@ -78,7 +78,8 @@ final class TraceReport {
     row.set("p90_ms", millis(machines.get(Math.ceilDiv(count * 9, 10) - 1).meanMicros()));
     Breakdown.OnMachine last = machines.getLast();
     row.set("last_ms", millis(last.meanMicros()));
-    double usual = machines.stream().mapToLong(Breakdown.OnMachine::deliveries).sum() / (1.0 * count);
+    double usual =
+        machines.stream().mapToLong(Breakdown.OnMachine::deliveries).sum() / (1.0 * count);
     row.set("last_work", Report.number((double) last.deliveries() / usual));
     describe(row, last.machine());
   }

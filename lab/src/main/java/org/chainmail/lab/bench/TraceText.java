@@ -34,7 +34,8 @@ final class TraceText {
   }
 
   private static void printStages(JsonNode stages, PrintWriter out) {
-    out.printf("%n%-26s %20s %27s%n", "where the time goes, in ms", "a delivery", "mean on the machines");
+    out.printf(
+        "%n%-26s %20s %27s%n", "where the time goes, in ms", "a delivery", "mean on the machines");
     out.println(
         STAGE_ROW.formatted("", "typical", "slowest 1%", "half", "90%", "last", "the last was"));
     for (JsonNode stage : stages) {
@@ -83,7 +84,14 @@ final class TraceText {
   private static void printMachines(JsonNode machines, PrintWriter out) {
     out.printf(
         "%n" + MACHINE_ROW,
-        "cores", "computing", "kernel", "others", "disk wait", "stolen", "idle", "machines of");
+        "cores",
+        "computing",
+        "kernel",
+        "others",
+        "disk wait",
+        "stolen",
+        "idle",
+        "machines of");
     for (JsonNode row : machines) {
       out.printf(
           MACHINE_ROW,

@@ -1,7 +1,5 @@
 package org.chainmail.lab.link;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongConsumer;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -9,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.chainmail.lab.workload.Workload.LinkClass;
 import org.chainmail.wire.transport.Route;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device's network: bandwidth, delay, jitter, stalls and silent drops, applied to the bytes

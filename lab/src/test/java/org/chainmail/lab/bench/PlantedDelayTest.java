@@ -55,9 +55,12 @@ class PlantedDelayTest {
       assertThat(stages)
           .as("every step is stamped")
           .extracting(it -> it.get("stage").asText())
-          .containsAll(Stages.IN_ORDER.stream().filter(it -> !it.equals(Journey.RECOVERY)).toList());
+          .containsAll(
+              Stages.IN_ORDER.stream().filter(it -> !it.equals(Journey.RECOVERY)).toList());
       JsonNode worst =
-          stages.stream().max(Comparator.comparing(it -> it.get("last_ms").asDouble())).orElseThrow();
+          stages.stream()
+              .max(Comparator.comparing(it -> it.get("last_ms").asDouble()))
+              .orElseThrow();
       assertThat(worst.get("stage").asText()).as(stages.toString()).isEqualTo(STAGE);
       assertThat(worst.get("machine").asText()).isEqualTo("n2");
       assertThat(worst.get("last_ms").asDouble()).isGreaterThan((double) PLANTED.toMillis());
@@ -76,11 +79,16 @@ class PlantedDelayTest {
   }
 
   private JsonNode bench(LocalCluster cluster) throws IOException {
-    Path workload = Files.write(folder.resolve("pairs.json"), Workloads.edited("failover", WORKLOAD));
+    Path workload =
+        Files.write(folder.resolve("pairs.json"), Workloads.edited("failover", WORKLOAD));
     Path json = folder.resolve("report.json");
     BenchRun run =
         BenchRun.of(
-            workload.toString(), "--dir=" + cluster.dir(), "--light", "--worker-threads=2", "--json-out=" + json);
+            workload.toString(),
+            "--dir=" + cluster.dir(),
+            "--light",
+            "--worker-threads=2",
+            "--json-out=" + json);
     assertThat(run.status()).as(run.output()).isZero();
     assertThat(run.output()).contains("where the time goes", "the slowest 1% waited for");
     return new ObjectMapper().readTree(json.toFile());

@@ -95,7 +95,8 @@ class TraceTest {
     StampRing ring = new StampRing(2);
     var writing =
         CompletableFuture.runAsync(
-            () -> LongStream.range(0, 3_000_000).forEach(i -> ring.add(i, Step.WRITTEN, i, i, null)));
+            () ->
+                LongStream.range(0, 3_000_000).forEach(i -> ring.add(i, Step.WRITTEN, i, i, null)));
     List<StampRing.Stamp> mixed = new ArrayList<>();
     while (!writing.isDone()) {
       ring.read(

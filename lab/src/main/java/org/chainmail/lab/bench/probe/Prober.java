@@ -135,7 +135,9 @@ public final class Prober implements Closeable {
   }
 
   private List<Sent> measured() {
-    return sent.stream().filter(it -> it.atMicros >= 0 && workload.isMeasured(it.atMicros)).toList();
+    return sent.stream()
+        .filter(it -> it.atMicros >= 0 && workload.isMeasured(it.atMicros))
+        .toList();
   }
 
   /** In the measured phases, for each machine whose agent answered. */

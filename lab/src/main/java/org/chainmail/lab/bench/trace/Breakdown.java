@@ -1,7 +1,5 @@
 package org.chainmail.lab.bench.trace;
 
-import org.chainmail.relay.trace.Step;
-import org.chainmail.cluster.trace.Journey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,7 +8,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import org.chainmail.cluster.trace.Journey;
 import org.chainmail.cluster.trace.Passage.Leg;
+import org.chainmail.relay.trace.Step;
 
 /** Shares the time of traced deliveries out among stages and machines. */
 public final class Breakdown {
@@ -91,7 +91,9 @@ public final class Breakdown {
               delivery.passage().legs(),
               Comparator.comparingDouble(leg -> leg.micros() - typicalMicros(leg.stage())));
       blamed
-          .computeIfAbsent(new Spot(worst.stage(), machineFor(worst, delivery)), _ -> new LongSummaryStatistics())
+          .computeIfAbsent(
+              new Spot(worst.stage(), machineFor(worst, delivery)),
+              _ -> new LongSummaryStatistics())
           .accept(worst.micros());
     }
     List<Culprit> culprits = new ArrayList<>();
@@ -120,7 +122,6 @@ public final class Breakdown {
   }
 
   private double meanAround(Leg leg, String machine) {
-    return Objects.requireNonNull(bySecond.get(SpotInSecond.of(leg, machine)))
-        .getAverage();
+    return Objects.requireNonNull(bySecond.get(SpotInSecond.of(leg, machine))).getAverage();
   }
 }

@@ -26,7 +26,7 @@ public record Sampled(long scheduledMicros, Passage passage, int lostRaces) {
   public long limitMicros(long probeMicros, long raceMicros) {
     long up = microsIn(Stages.UPLINK);
     long races = Math.min(microsIn(Stages.RACES), lostRaces * (2 * up + raceMicros));
- return races + up + probeMicros + microsIn(Stages.DOWNLINK);
+    return races + up + probeMicros + microsIn(Stages.DOWNLINK);
   }
 
   private long microsIn(Predicate<String> stages) {

@@ -11,11 +11,11 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.cluster.trace.NodeStamps;
 import org.chainmail.cluster.trace.TraceReader;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.relay.trace.TraceQuery;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
-import org.chainmail.frames.identity.ServerRole;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,21 +1,21 @@
 package org.chainmail.lab.bench.trace;
 
-import org.chainmail.cluster.trace.NodeStamps;
-import org.chainmail.relay.trace.Step;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.cluster.trace.Journey;
+import org.chainmail.cluster.trace.NodeStamps;
 import org.chainmail.cluster.trace.NodeStamps.Stamp;
 import org.chainmail.cluster.trace.Passage;
 import org.chainmail.lab.bench.control.DeviceTraces;
 import org.chainmail.lab.bench.control.TracedAttempt;
 import org.chainmail.lab.bench.control.TracedDelivery;
 import org.chainmail.lab.bench.control.TracedSend;
+import org.chainmail.relay.trace.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Joins what senders, nodes and recipients noted of the same entries. */
@@ -30,8 +30,7 @@ public final class TraceJoin {
   private final long usualLastHopMicros;
 
   /** {@code zeroMicros} is the run's time 0 on the clock of the stamps. */
-  public TraceJoin(
-      Map<String, DeviceTraces> byWorker, List<NodeStamps> nodes, long zeroMicros) {
+  public TraceJoin(Map<String, DeviceTraces> byWorker, List<NodeStamps> nodes, long zeroMicros) {
     this.byWorker = byWorker;
     SetMultimap<Long, Integer> recipients = HashMultimap.create();
     for (DeviceTraces traces : byWorker.values()) {

@@ -102,7 +102,7 @@ final class Actor implements DeviceListener, Route {
             Draws.LINKS.of(stage.run.workload().seed(), number),
             lane.ticker(),
             stage.detours.of(stage.script.attendance().owner(number)));
- trace = new DeviceTrace(number, stage, link, lane.watch());
+    trace = new DeviceTrace(number, stage, link, lane.watch());
   }
 
   /** The device stays offline until it is told to {@link #connect} or {@link #comeBack}. */
@@ -244,8 +244,8 @@ final class Actor implements DeviceListener, Route {
     Stamp stamp = Stamp.of(send);
     stage.sends.sent(send, conversation.id());
     link.countAwaited(1);
- DeviceTrace.Sending traced = trace.new Sending();
- loop.execute(traced::onTurn);
+    DeviceTrace.Sending traced = trace.new Sending();
+    loop.execute(traced::onTurn);
     Send sending = conversation.send(stamp.payload(), SendOptions.DEFAULT.withId(stamp.id()));
     var _ =
         sending
@@ -253,7 +253,7 @@ final class Actor implements DeviceListener, Route {
             .thenAccept(
                 outcome -> {
                   link.countAwaited(-1);
- traced.onSettled(send.number(), sending.signatures());
+                  traced.onSettled(send.number(), sending.signatures());
                   long now = stage.clock.nowMicros();
                   if (!stage.isOver(now)) {
                     stage.sends.settled(send, outcome, sending.signatures(), now);
@@ -363,7 +363,7 @@ final class Actor implements DeviceListener, Route {
   }
 
   private void noteShown(Message message, int send, long place, int turn, long nowMicros) {
- trace.onShown(message, send);
+    trace.onShown(message, send);
     if (list == null) {
       sightings.add(send, number, place, turn, nowMicros);
     } else {

@@ -28,7 +28,7 @@ final class DeviceTrace {
   private static final int MOST_REMEMBERED = 4096;
 
   /** A larger run traces only some of each sampled entry's recipients, to bound its memory. */
- private static final int DEVICES_FOR_ALL = 40_000;
+  private static final int DEVICES_FOR_ALL = 40_000;
 
   /** An entry's encoding begins with its version, and then its seq. */
   private static final int SEQ_AT = 1;
@@ -41,8 +41,8 @@ final class DeviceTrace {
     private long begunMicros;
 
     Sending() {
- unsettled++;
- }
+      unsettled++;
+    }
 
     /** Run it on the loop, just ahead of the device's work on the send. */
     void onTurn() {
@@ -66,7 +66,7 @@ final class DeviceTrace {
   }
 
   private final int device;
- private final int thinning;
+  private final int thinning;
   private final WorkerContext stage;
   private final EmulatedLink link;
   private final LoopWatch watch;
@@ -77,7 +77,7 @@ final class DeviceTrace {
 
   DeviceTrace(int device, WorkerContext stage, EmulatedLink link, LoopWatch watch) {
     this.device = device;
- thinning = Math.ceilDiv(stage.run.population().devices(), DEVICES_FOR_ALL);
+    thinning = Math.ceilDiv(stage.run.population().devices(), DEVICES_FOR_ALL);
     this.stage = stage;
     this.link = link;
     this.watch = watch;

@@ -134,9 +134,10 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
 
   @Override
   public void write(ChannelHandlerContext ctx, Object message, ChannelPromise promise) {
- ChannelPromise written = promise;
+    ChannelPromise written = promise;
     if (message instanceof BinaryWebSocketFrame frame) {
-      byte[] bytes = ByteBufUtil.getBytes(
+      byte[] bytes =
+          ByteBufUtil.getBytes(
               frame.content(),
               frame.content().readerIndex(),
               frame.content().readableBytes(),

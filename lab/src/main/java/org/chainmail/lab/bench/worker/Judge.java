@@ -1,6 +1,5 @@
 package org.chainmail.lab.bench.worker;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Fates.Standing;

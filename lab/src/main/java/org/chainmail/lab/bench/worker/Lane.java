@@ -13,7 +13,11 @@ record Lane(Ticker ticker, LoopDeliveries sightings, FrameCounts frames, LoopWat
     group.forEach(
         loop ->
             lanes.add(
-                new Lane(new Ticker((EventLoop) loop), new LoopDeliveries(), new FrameCounts(), new LoopWatch())));
+                new Lane(
+                    new Ticker((EventLoop) loop),
+                    new LoopDeliveries(),
+                    new FrameCounts(),
+                    new LoopWatch())));
     return List.copyOf(lanes);
   }
 

@@ -49,7 +49,7 @@ final class Performance {
     players.values().forEach(Player::start);
     readers.start();
     fleet.countFrames();
- fleet.watchLoops();
+    fleet.watchLoops();
   }
 
   private void play(Event event) {

@@ -49,10 +49,10 @@ final class RunClock {
 
   long nowMicros() {
     return microsAt(local.getAsLong());
- }
+  }
 
- long microsAt(long localNanos) {
- return (localNanos + offsetNanos - zeroNanos) / 1000;
+  long microsAt(long localNanos) {
+    return (localNanos + offsetNanos - zeroNanos) / 1000;
   }
 
   /** The most that this clock can have been wrong by, at any adjustment since the start. */

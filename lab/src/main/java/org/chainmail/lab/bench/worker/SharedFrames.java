@@ -1,12 +1,11 @@
 package org.chainmail.lab.bench.worker;
 
-import org.chainmail.relay.trace.TraceKeys;
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -15,6 +14,7 @@ import org.chainmail.frames.push.Expansion;
 import org.chainmail.frames.push.PushExpander;
 import org.chainmail.lab.bench.preload.Advance;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.relay.trace.TraceKeys;
 import org.chainmail.wire.relay.RelayFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class SharedFrames {
     final byte[] bytes;
 
     private int kind = -1;
- private @Nullable Boolean sampled;
+    private @Nullable Boolean sampled;
     volatile @Nullable Push push;
     private volatile @Nullable Expanded expanded;
 

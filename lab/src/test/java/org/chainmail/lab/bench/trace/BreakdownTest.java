@@ -80,9 +80,11 @@ class BreakdownTest {
   void aLostRaceIsBlamedOnTheLeaderThatRanIt() {
     PlayedRun run = play(Stages.RACES, "worker 1");
 
-    assertThat(new Breakdown(new TraceJoin(run.devices(), stampsOf(run), 0).deliveries()).culprits())
+    assertThat(
+            new Breakdown(new TraceJoin(run.devices(), stampsOf(run), 0).deliveries()).culprits())
         .isNotEmpty()
-        .allMatch(it -> it.stage().equals(Stages.RACES) && PlayedRun.LEADERS.contains(it.machine()));
+        .allMatch(
+            it -> it.stage().equals(Stages.RACES) && PlayedRun.LEADERS.contains(it.machine()));
   }
 
   @Test

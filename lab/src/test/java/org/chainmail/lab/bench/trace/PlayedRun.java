@@ -1,10 +1,10 @@
 package org.chainmail.lab.bench.trace;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

@@ -35,9 +35,12 @@ class RecentTrafficTest {
     }
     List<Slow> slowest = survey(run, NOW).slowest(10);
 
-    assertThat(slowest).hasSize(10).isSortedAccordingTo((a, b) -> Long.compare(b.passage().micros(), a.passage().micros()));
     assertThat(slowest)
-        .allMatch(it -> it.longestLeg().stage().equals(WRITING) && it.longestLeg().to().equals("n4"));
+        .hasSize(10)
+        .isSortedAccordingTo((a, b) -> Long.compare(b.passage().micros(), a.passage().micros()));
+    assertThat(slowest)
+        .allMatch(
+            it -> it.longestLeg().stage().equals(WRITING) && it.longestLeg().to().equals("n4"));
   }
 
   @Test

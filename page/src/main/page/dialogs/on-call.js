@@ -152,6 +152,7 @@ function record(role) {
               <time>${moment(at)}</time>
             </li>`,
         )}
+        ${handovers?.length === RECORD_PAGE ? html`<li class="hint">These are the last ${RECORD_PAGE} handovers.</li>` : nothing}
         ${handovers?.length === 0 ? html`<li class="hint">Nobody has held it yet.</li>` : nothing}
       </ul>`,
   });

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -243,7 +244,7 @@ public final class Boards {
     }
     Summary channel = rest.next();
     List<UserId> readers = readersOf(channel);
-    Message notice = noticesIn(channel).get(id);
+    Message notice = noticeIn(device.conversation(channel.id()).history(), id);
     if (notice == null) {
       count(rest, id, sum.plus(new NoticeCount(readers.size(), readers.size(), 0, 0)), result);
       return;
@@ -346,6 +347,23 @@ public final class Boards {
           "nothing was done, because you are a sender in only some of that audience's channels. Have another sender seat it again");
     }
     return own;
+  }
+
+  /** However far back, since changes of members can bury it sooner in one channel than in the next. */
+  private static @Nullable Message noticeIn(ConversationHistory channel, SendId id) {
+    for (ConversationId each : channel.parts()) {
+      ConversationHistory part = channel.of(each);
+      Summary held = part.summary();
+      for (long last = held.shown(); last >= held.oldest(); last -= ENTRIES_SEARCHED) {
+        long first = Math.max(held.oldest(), last - ENTRIES_SEARCHED + 1);
+        for (Message message : Item.messagesIn(part.between(first, last))) {
+          if (message.content().flatMap(Boards::idIn).equals(Optional.of(id))) {
+            return message;
+          }
+        }
+      }
+    }
+    return null;
   }
 
   private Map<SendId, Message> noticesIn(Summary channel) {

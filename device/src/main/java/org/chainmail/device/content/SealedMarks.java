@@ -1,5 +1,7 @@
 package org.chainmail.device.content;
 
+import org.chainmail.wire.relay.Marks;
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +44,9 @@ public record SealedMarks(
     CallerRequests requests) {
   private static final int MOST_BYTES = 256;
 
+  /** Their signatures are checked in one step. */
+  private static final int PAGE_MARKS = 1000;
+
   public static void requireValid(byte[] mark) {
     MalformedException.requireAtMost(mark.length, MOST_BYTES, "a read mark's size in bytes");
   }
@@ -63,24 +68,38 @@ public record SealedMarks(
   }
 
   public void getAll(Callback<List<Mark>> result) {
-    get(/* own= */ false, result);
+    get(GetMarks.newBuilder().setLimit(PAGE_MARKS), new LinkedHashMap<>(), result);
   }
 
   public void getOwn(Callback<Optional<Mark>> result) {
     UserId self = signer.certificate().subject();
     get(
-        /* own= */ true,
+        GetMarks.newBuilder().setOwn(true),
+        new LinkedHashMap<>(),
         result.from(marks -> marks.stream().filter(it -> it.user().equals(self)).findAny()));
   }
 
-  private void get(boolean own, Callback<List<Mark>> result) {
-    GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id)).setOwn(own);
+  /** Gives every page, or fails. */
+  private void get(GetMarks.Builder get, Map<UserId, Mark> found, Callback<List<Mark>> result) {
     requests.ask(
         id.shard(),
-        DeviceFrame.newBuilder().setGetMarks(get),
+        DeviceFrame.newBuilder().setGetMarks(get.setConversation(Protos.bytes(id))),
         RelayFrame.KindCase.MARKS,
-        reply -> Optional.of(open(state.get(), reply.getMarks().getMarksList())),
-        result);
+        reply -> Optional.of(reply.getMarks()).filter(page -> leadsOn(page, get.getFrom())),
+        result.after(
+            page -> {
+              open(state.get(), page.getMarksList(), found);
+              if (page.getNext().isEmpty()) {
+                result.accept(List.copyOf(found.values()));
+              } else {
+                get(get.setFrom(page.getNext()), found, result);
+              }
+            }));
+  }
+
+  private static boolean leadsOn(Marks page, ByteString from) {
+    return page.getNext().isEmpty()
+        || Arrays.compareUnsigned(page.getNext().toByteArray(), from.toByteArray()) > 0;
   }
 
   /** Empty while the device has no key that only the present members are known to hold. */
@@ -95,8 +114,7 @@ public record SealedMarks(
   }
 
   /** What a former member had read stays read. Only a member ever had a key to seal a mark with. */
-  private List<Mark> open(ConversationState state, List<ByteString> sealed) {
-    Map<UserId, Mark> marks = new LinkedHashMap<>();
+  private void open(ConversationState state, List<ByteString> sealed, Map<UserId, Mark> marks) {
     for (ByteString bytes : sealed) {
       try {
         Sealing.openMark(state.view().keyring().keys(), bytes.toByteArray())
@@ -106,7 +124,6 @@ public record SealedMarks(
         // One member's nonsense must not hide the others' marks.
       }
     }
-    return List.copyOf(marks.values());
   }
 
   private Optional<Mark> read(ConversationState state, Decoder in) {

@@ -1,5 +1,12 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.liar.Lie;
+import org.chainmail.device.host.Callback;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.wire.relay.Marks;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -84,6 +91,54 @@ class WholeAudienceTest extends RestorableWard {
 
     NoticeCount count = await(sister, (it, result) -> it.boards().count(BOARD, first, result));
     assertThat(count.acknowledged()).isOne();
+  }
+
+  @Test
+  void aNoticeIsCountedBehindAnyNumberOfOtherEntries() {
+    SendId id = new SendId(1, 1);
+    sister.run(it -> it.boards().post(BOARD, id, "Fire drill"));
+    settle();
+    for (int i = 0; i < 300; i++) {
+      sister.run(
+          it -> it.conversation(ward).rename(BOARD.titleOf(1), it.newSendId(), SendWatcher.NONE));
+      world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(sister.view(ward).orElseThrow().head().index()).isGreaterThan(300);
+
+    NoticeCount count = await(sister, (it, result) -> it.boards().count(BOARD, id, result));
+    assertThat(count).isEqualTo(new NoticeCount(1, 0, 0, 0));
+  }
+
+  @Test
+  void aCountGoesThroughEveryPageOfMarksOrFails() {
+    SendId id = new SendId(1, 1);
+    sister.run(it -> it.boards().post(BOARD, id, "Fire drill"));
+    settle();
+    Message notice = held(nurse, "Fire drill");
+    this.<Done>await(nurse, (it, done) -> it.boards().acknowledge(ward, notice.index(), done));
+    settle();
+
+    startMarksWithEmptyPages(1);
+    NoticeCount count = await(sister, (it, result) -> it.boards().count(BOARD, id, result));
+    assertThat(count.acknowledged()).isOne();
+
+    startMarksWithEmptyPages(Integer.MAX_VALUE);
+    List<Throwable> failures = new ArrayList<>();
+    sister.run(it -> it.boards().count(BOARD, id, Callback.of(_ -> {}, failures::add)));
+    settle();
+    assertThat(failures).hasSize(1);
+  }
+
+  private void startMarksWithEmptyPages(int count) {
+    AtomicInteger left = new AtomicInteger(count);
+    Marks empty = Marks.newBuilder().setNext(ByteString.copyFrom(new byte[1])).build();
+    sister.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            List.of(
+                Lie.parse(bytes).hasMarks() && left.getAndDecrement() > 0
+                    ? Lie.parse(bytes).toBuilder().setMarks(empty).build().toByteArray()
+                    : bytes));
   }
 
   @Test

@@ -241,11 +241,9 @@ final class Reads {
     ConversationId id = asMember(user, request.getConversation()).conversation();
     return RelayFrame.newBuilder()
         .setMarks(
-            Marks.newBuilder()
-                .addAllMarks(
-                    request.getOwn()
-                        ? store.marks().mark(id, user).stream().toList()
-                        : store.marks().marks(id)))
+            request.getOwn()
+                ? Marks.newBuilder().addAllMarks(store.marks().mark(id, user).stream().toList()).build()
+                : store.marks().page(id, request))
         .build();
   }
 

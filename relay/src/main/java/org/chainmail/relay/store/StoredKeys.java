@@ -34,12 +34,12 @@ public final class StoredKeys {
         epochs.isEmpty()
             ? List.of(own.get().toBytes())
             : epochs.stream().map(epoch -> own.get().hash(epoch).toBytes()).toList();
-    return parseAll(Wrap.parser(), Table.WRAP.valuesForReply(facts, prefixes));
+    return parseAll(Wrap.parser(), Table.WRAP.someValues(facts, prefixes));
   }
 
   public List<KeysWanted> wishes(ConversationId conversation) {
     List<byte[]> all = List.of(Table.WISH.key(conversation).toBytes());
-    return parseAll(KeysWanted.parser(), Table.WISH.valuesForReply(facts, all));
+    return parseAll(KeysWanted.parser(), Table.WISH.someValues(facts, all));
   }
 
   boolean hasWish(ConversationId conversation) {

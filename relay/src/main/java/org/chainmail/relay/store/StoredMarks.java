@@ -1,7 +1,10 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.wire.relay.Marks;
+import org.chainmail.wire.relay.GetMarks;
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Optional;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
@@ -18,8 +21,25 @@ public final class StoredMarks {
     this.facts = facts;
   }
 
-  public List<ByteString> marks(ConversationId conversation) {
-    return Table.MARK.valuesForReply(facts, List.of(Table.MARK.key(conversation).toBytes()));
+  /** Former members' too, so there can be any number. */
+  public Marks page(ConversationId conversation, GetMarks request) {
+    byte[] prefix = Table.MARK.key(conversation).toBytes();
+    long limit = request.getLimit() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(request.getLimit());
+    Marks.Builder page = Marks.newBuilder();
+    AtomicLong room = new AtomicLong(Table.REPLY_BYTES);
+    facts.scan(
+        Table.MARK,
+        prefix,
+        Bytes.concat(prefix, request.getFrom().toByteArray()),
+        (key, mark) -> {
+          if (page.getMarksCount() == limit || room.addAndGet(-mark.length) < 0) {
+            page.setNext(ByteString.copyFrom(key, prefix.length, key.length - prefix.length));
+            return false;
+          }
+          page.addMarks(Protos.bytes(mark));
+          return true;
+        });
+    return page.build();
   }
 
   public Optional<ByteString> mark(ConversationId conversation, UserId user) {

@@ -99,6 +99,8 @@ enum Table implements KeySpace {
   private final char letter;
   private final Family family;
 
+  static final int REPLY_BYTES = Limits.FRAME_BYTES / 4;
+
   Table(char letter, Family family) {
     this.letter = letter;
     this.family = family;
@@ -122,10 +124,13 @@ enum Table implements KeySpace {
     return key(conversation).u64(index).toBytes();
   }
 
-  /** The values under some prefixes, as far as they fit a frame, whatever members have stored. */
-  List<ByteString> valuesForReply(Records facts, List<byte[]> prefixes) {
+  /**
+   * Those of the values under some prefixes that fit a reply, whatever members have stored. Only for
+   * what a device asks for again until it has it.
+   */
+  List<ByteString> someValues(Records facts, List<byte[]> prefixes) {
     List<ByteString> values = new ArrayList<>();
-    AtomicLong room = new AtomicLong(Limits.FRAME_BYTES / 4);
+    AtomicLong room = new AtomicLong(REPLY_BYTES);
     for (byte[] prefix : prefixes) {
       facts.scan(
           this,

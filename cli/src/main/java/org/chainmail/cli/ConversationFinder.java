@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import org.chainmail.client.content.Pages;
+import com.google.common.collect.Iterables;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
@@ -359,7 +361,7 @@ final class ConversationFinder {
     long recent = Math.max(summary.oldest(), summary.shown() - RECENT_ENTRIES);
     boolean wrote =
         (summary.oldest() == 0 && holdsOwn(conversation.from(0, 1).join()))
-            || holdsOwn(conversation.from(recent, RECENT_ENTRIES + 1).join());
+            || Iterables.any(Pages.eachMessage(conversation, recent, summary.shown()), it -> it.author().equals(device.user()));
     if (wrote) {
       note(WROTE, summary.id());
     }

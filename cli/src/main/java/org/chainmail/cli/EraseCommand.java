@@ -33,8 +33,6 @@ import picocli.CommandLine.Parameters;
     name = "erase",
     description = "As an admin, order the relay to erase old messages. The chain still verifies.")
 final class EraseCommand extends DeviceAction {
-  private static final int PAGE = 1000;
-
   @Parameters(paramLabel = "CONV", description = CONVERSATION)
   String name;
 
@@ -138,8 +136,8 @@ final class EraseCommand extends DeviceAction {
       throws Exception {
     List<Message> found = new ArrayList<>();
     for (Conversation part : parts) {
-      List<Item> page = await(part.from(0, PAGE));
-      for (; !page.isEmpty(); page = await(part.from(page.getLast().index() + 1, PAGE))) {
+      List<Item> page = await(part.page(0, Long.MAX_VALUE));
+      for (; !page.isEmpty(); page = await(part.page(page.getLast().index() + 1, Long.MAX_VALUE))) {
         Item.messagesIn(page).stream().filter(wanted).forEach(found::add);
       }
     }
@@ -227,8 +225,8 @@ final class EraseCommand extends DeviceAction {
    */
   private Expired expiredIn(Conversation conversation, long cutoffMillis) throws Exception {
     long end = 0;
-    List<Item> page = await(conversation.from(0, PAGE));
-    for (; !page.isEmpty(); page = await(conversation.from(page.getLast().index() + 1, PAGE))) {
+    List<Item> page = await(conversation.page(0, Long.MAX_VALUE));
+    for (; !page.isEmpty(); page = await(conversation.page(page.getLast().index() + 1, Long.MAX_VALUE))) {
       for (Message message : Item.messagesIn(page)) {
         boolean locked = isLocked(message);
         if (locked

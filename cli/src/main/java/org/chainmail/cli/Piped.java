@@ -114,7 +114,7 @@ final class Piped {
   /** A follow gives only messages, so a program cannot name the other entries that come after. */
   private long lastWithoutNews(long seen, long shown) {
     for (long next = seen + 1; next <= shown; ) {
-      List<Item> page = conversation.from(next, Playback.PAGE).join();
+      List<Item> page = conversation.page(next, shown).join();
       for (Item item : page) {
         if (item instanceof Message message
             && !message.author().equals(device.user())

@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -37,7 +39,6 @@ import org.chainmail.protocol.Limits;
  * printing thread: the device's own must never wait for a terminal.
  */
 final class Playback implements DeviceListener {
-  static final int PAGE = 1000;
   private static final Duration WAKE_INTERVAL = Duration.ofSeconds(1);
 
   private static final int FAILURES_BEFORE_WARNING = 5;
@@ -127,16 +128,16 @@ final class Playback implements DeviceListener {
     }
     Annotations annotations =
         reading.annotationsSince(locked.first(), conversation.summary().join());
-    List<Message> unlocked =
-        Pages.messages(conversation, locked.first(), locked.last()).stream()
-            .filter(message -> wasLocked(message) && !isLocked(message))
-            .toList();
-    for (Message message : unlocked) {
-      printer.accept(message, annotations);
-      locked.remove(message.index());
+    List<Spans.Span> unlocked = new ArrayList<>();
+    for (Message message : Pages.eachMessage(conversation, locked.first(), locked.last())) {
+      if (wasLocked(message) && !isLocked(message)) {
+        printer.accept(message, annotations);
+        locked.remove(message.index());
+        unlocked.add(new Spans.Span(message.index(), message.index()));
+      }
     }
     keysAtLastLook = keys;
-    return new ReadMark(Spans.ofEach(unlocked), 0);
+    return new ReadMark(Spans.of(unlocked), 0);
   }
 
   static boolean isLocked(Message message) {
@@ -160,7 +161,7 @@ final class Playback implements DeviceListener {
   private void printThrough(Summary summary, BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
     // This also fetches whatever the device lacks from there on.
-    List<Item> page = await(conversation.from(next, PAGE));
+    List<Item> page = await(conversation.page(next, summary.shown()));
     Annotations annotations = reading.annotationsSince(next, summary);
     while (next <= summary.shown()) {
       long end =
@@ -168,7 +169,7 @@ final class Playback implements DeviceListener {
               + 1;
       CompletableFuture<List<Item>> coming = // Read while this page is printed.
           end <= summary.shown()
-              ? conversation.from(end, PAGE)
+              ? conversation.page(end, summary.shown())
               : CompletableFuture.completedFuture(List.of());
       for (Item item : page) {
         if (item.index() < end) {
@@ -260,8 +261,7 @@ final class Playback implements DeviceListener {
   private Optional<String> disownedSincePrinted() {
     return Optional.of(
             Spans.ofEach(
-                Pages.messages(conversation, Math.max(start, next - Limits.BASE_REACH), next - 1)
-                    .stream()
+                Streams.stream(Pages.eachMessage(conversation, Math.max(start, next - Limits.BASE_REACH), next - 1))
                     .filter(Message::disowned)
                     .toList()))
         .filter(disowned -> !disowned.isEmpty())

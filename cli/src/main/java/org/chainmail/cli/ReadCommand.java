@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "read", description = "Catch up, and print a conversation's verified messages.")
 final class ReadCommand extends DeviceAction {
+  private static final int COUNTED_AT_ONCE = 100;
+
   /** Long enough for a colleague's device that is online to grant a key. */
   private static final Duration SHARING_INTERVAL = Duration.ofSeconds(5);
 
@@ -161,7 +163,7 @@ final class ReadCommand extends DeviceAction {
   private long startOfLast(Conversation conversation, int count) throws Exception {
     long start = conversation.summary().join().shown() + 1;
     for (int left = count; left > 0 && start > 0; ) {
-      List<Item> page = await(conversation.before(start, Math.min(left, Playback.PAGE)));
+      List<Item> page = await(conversation.before(start, Math.min(left, COUNTED_AT_ONCE)));
       start = page.isEmpty() ? 0 : page.getFirst().index();
       left -= Item.messagesIn(page).size(); // A page is short if the relay went away meanwhile.
     }

@@ -353,6 +353,14 @@ public final class Conversation
     return ask((core, result) -> core.history().from(index, count, result));
   }
 
+  /**
+   * For going through any amount of history: the first of the items in a range of indexes, a few
+   * megabytes at most. Empty only if the range has none.
+   */
+  public CompletableFuture<List<Item>> page(long from, long through) {
+    return ask((core, result) -> core.history().page(from, through, result));
+  }
+
   /** Gives every message from an index on, stored ones first, as {@link DeviceListener} would. */
   public Subscription follow(long index, Consumer<Message> reader) {
     return follow(index, reader, _ -> {});

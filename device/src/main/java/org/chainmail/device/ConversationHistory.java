@@ -111,6 +111,17 @@ public final class ConversationHistory implements MessageSource {
     active().timeline().from(bounded(index), count, result);
   }
 
+  public void page(long from, long through, Callback<List<Item>> result) {
+    active().timeline().page(bounded(from), through, result);
+  }
+
+  @Override
+  public List<Item> page(long from, long through) {
+    return from < active().state.view().origin().oldest()
+        ? between(from, through)
+        : active().timeline().storedPage(from, through);
+  }
+
   public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
     active().timeline().entries(bounded(index), limit, result);
   }

@@ -52,6 +52,11 @@ final class BlockingSource implements MessageSource {
   }
 
   @Override
+  public List<Item> page(long from, long through) {
+    return Pages.await(conversation.page(from, through));
+  }
+
+  @Override
   public Optional<List<Item>> tryBetween(long from, long through) {
     try {
       return device.isOnline() ? Optional.of(between(from, through)) : Optional.empty();

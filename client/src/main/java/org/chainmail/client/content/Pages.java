@@ -1,5 +1,6 @@
 package org.chainmail.client.content;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,17 @@ public final class Pages {
 
   public static List<Message> messages(Conversation conversation, long from, long through) {
     return Item.messagesIn(between(conversation, from, through));
+  }
+
+  /** As {@link #messages}, for a range of any size: it holds one page at a time. */
+  public static Iterable<Message> eachMessage(Conversation conversation, long from, long through) {
+    return () ->
+        Stream.iterate(
+                await(conversation.page(from, through)),
+                page -> !page.isEmpty(),
+                page -> await(conversation.page(page.getLast().index() + 1, through)))
+            .flatMap(page -> Item.messagesIn(page).stream())
+            .iterator();
   }
 
   public static Optional<Message> messageAt(Conversation conversation, long index) {

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * view is read once in a step, and written at the end.
  */
 public final class ConversationState {
+  private static final int STRETCH_BYTES = 2 << 20;
+  private static final int SLICE_ENTRIES = 32;
+
   private static final int MOST_ALARMS = 32;
 
   /** What all of a device's conversations have in common. */
@@ -199,6 +202,24 @@ public final class ConversationState {
 
   public List<StoredEntry> entries(long from, long through) {
     return shared.store.entries(id, from, through);
+  }
+
+  /** The entries up to some index. */
+  public record Stretch(List<StoredEntry> entries, long through) {}
+
+  /** As {@link #entries}, but it ends early after a few megabytes, so that any heap holds it. */
+  public Stretch stretch(long from, long through) {
+    List<StoredEntry> found = new ArrayList<>();
+    long end = from - 1;
+    for (long bytes = 0; end < through && bytes < STRETCH_BYTES; ) {
+      long first = end + 1;
+      end = Math.min(through, end + SLICE_ENTRIES);
+      for (StoredEntry stored : entries(first, end)) {
+        found.add(stored);
+        bytes += stored.entry().bodyBytes();
+      }
+    }
+    return new Stretch(found, end);
   }
 
   /** Empty unless the device holds the message's key, and that opens it. */

@@ -190,10 +190,20 @@ final class Annotator {
         || (own.duty().isPresent() && annotations.hasCallBegunBy(entry, since));
   }
 
-  private static void read(Part part, long from, long through, Consumer<Item> taker) {
-    List<Item> items = part.source.between(from, through);
-    part.onRead(from, through, items);
-    items.forEach(taker);
+  private void read(Part part, long from, long through, Consumer<Item> taker) {
+    for (long next = from; next <= through; ) {
+      List<Item> page;
+      try {
+        page = part.source.page(next, through);
+      } catch (RuntimeException e) {
+        this.through = next > from ? -1 : this.through; // Or a part would be taken in twice.
+        throw e;
+      }
+      long end = page.isEmpty() ? through : page.getLast().index();
+      part.onRead(next, end, page);
+      page.forEach(taker);
+      next = end + 1;
+    }
   }
 
   private void takeAsNews(Item item, Consumer<Item> taker) {

@@ -25,6 +25,9 @@ public interface MessageSource {
   /** Throws if the device lacks them, and cannot have them in time. */
   List<Item> between(long from, long through);
 
+  /** The first of {@link #between}'s items, a few megabytes at most. None only if it has none. */
+  List<Item> page(long from, long through);
+
   /** As {@link #between}, but empty in that case. */
   Optional<List<Item>> tryBetween(long from, long through);
 

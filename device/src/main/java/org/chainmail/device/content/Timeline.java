@@ -1,5 +1,6 @@
 package org.chainmail.device.content;
 
+import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +57,23 @@ public record Timeline(
     whenStored(index, result, () -> answer(forward(index, count), result));
   }
 
+  /** The first of the items in a range, as many as any heap holds. None only if it has none. */
+  public void page(long from, long through, Callback<List<Item>> result) {
+    whenStored(from, result, () -> answerWith(storedPage(from, through), result));
+  }
+
+  /** As {@link #page}, for a range that the device holds. */
+  public List<Item> storedPage(long from, long through) {
+    long last = Math.min(through, state.view().shown());
+    List<Item> items = List.of();
+    for (long next = from; items.isEmpty() && next <= last; ) {
+      Stretch stretch = state.stretch(next, Math.min(last, next + SCAN_ENTRIES - 1));
+      items = items(stretch.entries());
+      next = stretch.through() + 1;
+    }
+    return items;
+  }
+
   public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
     whenStored(
         index,
@@ -107,10 +125,11 @@ public record Timeline(
             backfill.want(scan.next);
             return false;
           }
-          List<StoredEntry> entries = state.entries(scan.next, through);
-          List<Item> items = items(entries);
+          Stretch stretch = state.stretch(scan.next, through);
+          through = stretch.through();
+          List<Item> items = items(stretch.entries());
           if (!awaitsKey(items)) {
-            entries.forEach(locked::addIfLocked);
+            stretch.entries().forEach(locked::addIfLocked);
             give(items, reader, open);
             scan.next = through + 1;
             if (through < last) {
@@ -169,7 +188,10 @@ public record Timeline(
   }
 
   private boolean answer(List<StoredEntry> entries, Callback<List<Item>> result) {
-    List<Item> items = items(entries);
+    return answerWith(items(entries), result);
+  }
+
+  private boolean answerWith(List<Item> items, Callback<List<Item>> result) {
     if (awaitsKey(items)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.chainmail.device.receiving;
 
+import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.List;
 import java.util.function.Consumer;
 import org.chainmail.client.Arrival;
@@ -191,12 +192,12 @@ public final class Announcer {
    * @param released the last index that has already been let through without its key
    */
   private long pass(long from, long last, long released, Consumer<Item> taker) {
-    long through = Math.min(last, from + ENTRIES_PER_STEP - 1);
-    if (through < from) {
+    if (last < from) {
       return from - 1;
     }
+    Stretch stretch = stretch(from, Math.min(last, from + ENTRIES_PER_STEP - 1));
     ItemReader items = newReader();
-    for (StoredEntry stored : entries(from, through)) {
+    for (StoredEntry stored : stretch.entries()) {
       if (stored.index() > released && awaitsKey(stored.entry(), state.view().keyring())) {
         items.saveArrivals();
         return stored.index() - 1;
@@ -207,8 +208,8 @@ public final class Announcer {
       }
     }
     items.saveArrivals();
-    paused |= through < last;
-    return through;
+    paused |= stretch.through() < last;
+    return stretch.through();
   }
 
   private void heedAndTell(Item item) {
@@ -246,9 +247,9 @@ public final class Announcer {
     return keyring.keys().isEmpty() && state.isMember() && !state.parts().hasKeyAfter(state.id());
   }
 
-  private List<StoredEntry> entries(long from, long through) {
+  private Stretch stretch(long from, long through) {
     boolean atHand =
         justVerified.size() == through - from + 1 && justVerified.getFirst().index() == from;
-    return atHand ? justVerified : state.entries(from, through);
+    return atHand ? new Stretch(justVerified, through) : state.stretch(from, through);
   }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.device.receiving;
 
+import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,8 +73,9 @@ public final class LockedMessages {
     }
     long from = opened.values().stream().mapToLong(Span::first).min().orElseThrow();
     long last = opened.values().stream().mapToLong(Span::last).max().orElseThrow();
-    long through = Math.min(last, from + limit - 1);
-    for (StoredEntry stored : state.entries(from, through)) {
+    Stretch stretch = state.stretch(from, Math.min(last, from + limit - 1));
+    long through = stretch.through();
+    for (StoredEntry stored : stretch.entries()) {
       Header header = stored.entry().header();
       Span span = header.kind() == Kind.MESSAGE ? opened.get(header.epoch()) : null;
       if (span != null && span.first <= stored.index() && stored.index() <= span.last) {

@@ -1,9 +1,8 @@
 package org.chainmail.cli;
 
-import org.chainmail.client.content.Pages;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Condition;
+import org.chainmail.client.content.Pages;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 
@@ -361,7 +361,9 @@ final class ConversationFinder {
     long recent = Math.max(summary.oldest(), summary.shown() - RECENT_ENTRIES);
     boolean wrote =
         (summary.oldest() == 0 && holdsOwn(conversation.from(0, 1).join()))
-            || Iterables.any(Pages.eachMessage(conversation, recent, summary.shown()), it -> it.author().equals(device.user()));
+            || Iterables.any(
+                Pages.eachMessage(conversation, recent, summary.shown()),
+                it -> it.author().equals(device.user()));
     if (wrote) {
       note(WROTE, summary.id());
     }

@@ -226,7 +226,9 @@ final class EraseCommand extends DeviceAction {
   private Expired expiredIn(Conversation conversation, long cutoffMillis) throws Exception {
     long end = 0;
     List<Item> page = await(conversation.page(0, Long.MAX_VALUE));
-    for (; !page.isEmpty(); page = await(conversation.page(page.getLast().index() + 1, Long.MAX_VALUE))) {
+    for (;
+        !page.isEmpty();
+        page = await(conversation.page(page.getLast().index() + 1, Long.MAX_VALUE))) {
       for (Message message : Item.messagesIn(page)) {
         boolean locked = isLocked(message);
         if (locked

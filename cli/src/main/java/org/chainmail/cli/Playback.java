@@ -1,10 +1,10 @@
 package org.chainmail.cli;
 
-import com.google.common.collect.Streams;
-import java.util.ArrayList;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Streams;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -261,7 +261,9 @@ final class Playback implements DeviceListener {
   private Optional<String> disownedSincePrinted() {
     return Optional.of(
             Spans.ofEach(
-                Streams.stream(Pages.eachMessage(conversation, Math.max(start, next - Limits.BASE_REACH), next - 1))
+                Streams.stream(
+                        Pages.eachMessage(
+                            conversation, Math.max(start, next - Limits.BASE_REACH), next - 1))
                     .filter(Message::disowned)
                     .toList()))
         .filter(disowned -> !disowned.isEmpty())

@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +41,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices to a {@link Board}, under the rules of {@link DeviceCore}. A reader acknowledges in their
@@ -349,7 +349,9 @@ public final class Boards {
     return own;
   }
 
-  /** However far back, since changes of members can bury it sooner in one channel than in the next. */
+  /**
+   * However far back, since changes of members can bury it sooner in one channel than in the next.
+   */
   private static @Nullable Message noticeIn(ConversationHistory channel, SendId id) {
     for (ConversationId each : channel.parts()) {
       ConversationHistory part = channel.of(each);

@@ -1,6 +1,5 @@
 package org.chainmail.client.content;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;

@@ -1,7 +1,5 @@
 package org.chainmail.device.content;
 
-import org.chainmail.wire.relay.Marks;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +29,7 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.GetMarks;
+import org.chainmail.wire.relay.Marks;
 import org.chainmail.wire.relay.PutMark;
 import org.chainmail.wire.relay.RelayFrame;
 
@@ -99,7 +98,7 @@ public record SealedMarks(
 
   private static boolean leadsOn(Marks page, ByteString from) {
     return page.getNext().isEmpty()
-        || Arrays.compareUnsigned(page.getNext().toByteArray(), from.toByteArray()) > 0;
+        || ByteString.unsignedLexicographicalComparator().compare(page.getNext(), from) > 0;
   }
 
   /** Empty while the device has no key that only the present members are known to hold. */

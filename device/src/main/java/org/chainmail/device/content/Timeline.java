@@ -1,6 +1,5 @@
 package org.chainmail.device.content;
 
-import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.ConversationState.Stretch;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.host.Callback;

@@ -1,6 +1,5 @@
 package org.chainmail.device.receiving;
 
-import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.List;
 import java.util.function.Consumer;
 import org.chainmail.client.Arrival;
@@ -10,6 +9,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.ConversationState.Stretch;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.step.HeldNews;
 import org.chainmail.protocol.Entry;

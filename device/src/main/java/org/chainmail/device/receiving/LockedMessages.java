@@ -1,6 +1,5 @@
 package org.chainmail.device.receiving;
 
-import org.chainmail.device.chain.ConversationState.Stretch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.ConversationState.Stretch;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;

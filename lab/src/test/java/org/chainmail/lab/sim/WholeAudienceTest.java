@@ -1,19 +1,15 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.liar.Lie;
-import org.chainmail.device.host.Callback;
-import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.wire.relay.Marks;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -29,14 +25,18 @@ import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
 import org.chainmail.client.primitives.Aead;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Marks;
 import org.junit.jupiter.api.Test;
 
 /** A message goes to all whom it was addressed to, or its sender is told. */

@@ -242,7 +242,9 @@ final class Reads {
     return RelayFrame.newBuilder()
         .setMarks(
             request.getOwn()
-                ? Marks.newBuilder().addAllMarks(store.marks().mark(id, user).stream().toList()).build()
+                ? Marks.newBuilder()
+                    .addAllMarks(store.marks().mark(id, user).stream().toList())
+                    .build()
                 : store.marks().page(id, request))
         .build();
   }

@@ -1,16 +1,16 @@
 package org.chainmail.relay.store;
 
-import org.chainmail.wire.relay.Marks;
-import org.chainmail.wire.relay.GetMarks;
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Records;
+import org.chainmail.wire.relay.GetMarks;
+import org.chainmail.wire.relay.Marks;
 import org.chainmail.wire.relay.PutMark;
 
 /** Members' read marks, which only members can interpret. */
@@ -24,7 +24,8 @@ public final class StoredMarks {
   /** Former members' too, so there can be any number. */
   public Marks page(ConversationId conversation, GetMarks request) {
     byte[] prefix = Table.MARK.key(conversation).toBytes();
-    long limit = request.getLimit() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(request.getLimit());
+    long limit =
+        request.getLimit() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(request.getLimit());
     Marks.Builder page = Marks.newBuilder();
     AtomicLong room = new AtomicLong(Table.REPLY_BYTES);
     facts.scan(

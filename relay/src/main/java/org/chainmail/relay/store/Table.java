@@ -125,8 +125,8 @@ enum Table implements KeySpace {
   }
 
   /**
-   * Those of the values under some prefixes that fit a reply, whatever members have stored. Only for
-   * what a device asks for again until it has it.
+   * Those of the values under some prefixes that fit a reply, whatever members have stored. Only
+   * for what a device asks for again until it has it.
    */
   List<ByteString> someValues(Records facts, List<byte[]> prefixes) {
     List<ByteString> values = new ArrayList<>();

@@ -15,7 +15,7 @@ Once the checks are gone, this release writes the forms of level 3 whatever the 
 | A start-up option, or an offline command, that raises the level | Not built. Three hosts replicate the directory, so an offline edit needs a second way to write it |
 | **Servers start, but wait. `cluster level 3` works as ever** | Built. The rise keeps its checks and its count of devices, and a server can go back until then |
 
-So five places ask, in place of 57:
+So the question is asked where programs meet:
 
 - A node or witness whose copy of the directory is below 3 waits before it opens anything else on its disk. It follows the authority meanwhile, so it counts as ready for the rise.
 - One with an empty disk cannot know yet. Once it does, it admits no device.
@@ -30,7 +30,7 @@ The checks that stay decide how stored things are read: a replica goes by the le
 ## What went wrong on the way
 
 - `TestWard` ran at level 1, so `ConditionsTest` had never seen a message that names its patient. Its property test took a title on the nurse's screen for one that she had read. She now marks it as read.
-- The simulation's upgrade theme moved from level 1 to 3, and seed 59 then broke `SETTLES`. A send was written under a clock that was 42 minutes fast, the clock was put right, and the device restarted. The manual says that such a send expires, and the checker did not know that. Its allowance for a clock that jumps forward had covered two other sends of that run, and missed this one by 2 ms.
+- The simulation's upgrade theme moved from level 1 to 3, and seed 59 then broke `SETTLES`. A send was written under a clock that was 42 minutes fast, the clock was put right, and the device restarted. The manual says that such a send expires, and the checker did not know that.
 - An expected failure in `BucketFilesTest` passed, with the bug untouched. It depended on the phase of a timer, and now tries four phases.
 
 ## Fixtures of work in progress

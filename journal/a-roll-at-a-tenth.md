@@ -29,4 +29,4 @@ Two runs before those had 18 cores of a machine with a load average of about 70,
 In the second we read the nodes' metrics. For two minutes they served nearly every send within 250 ms, while as few as 5,400 devices were connected. Handshakes timed out, and a generator's process
 could create no more sockets, probably at its limit of 20,000 files. So the backlog was on the devices' side.
 
-Two things changed before the idle runs: the script uses four processes, and `cluster restart` [also waits for the devices](bug-restart-skips-its-pauses.md). What each gains by itself was not measured, and the starved run was not repeated.
+Two things changed before the idle runs: the script uses four processes, and `cluster restart` [also waits for the devices](bugs/bug-restart-skips-its-pauses.md). What each gains by itself was not measured, and the starved run was not repeated.

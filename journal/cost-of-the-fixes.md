@@ -44,7 +44,7 @@ Five runs of each commit, in turn, on the same kind of machine.
 Neither had a violation, and every change ended. In each run of `658d9e30`, one to three ended as refused, with `NO_LONGER_A_MEMBER`, which the report's table then showed as "never".
 A change takes longer than it did, and **two of the five runs fell seconds behind**. In the second of them the host also took processor time away.
 
-[The cause](bug-new-queued-removals-fall-behind.md) was a queue of removals. Six runs in turn, before and after its fix, with no violation and none called spoiled:
+[The cause](bugs/bug-new-queued-removals-fall-behind.md) was a queue of removals. Six runs in turn, before and after its fix, with no violation and none called spoiled:
 
 | | A change of members, p50, ms | Delivery p99 | Slowest delivery |
 |---|---|---|---|

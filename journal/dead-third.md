@@ -5,7 +5,7 @@
 ## Problem
 
 A starting replica B cannot tell whether its disk is old, so it waited for A and C, unless it had had 6 s to pledge to shun A. A site that burned as another lost power stopped its shards until an operator came.
-[We had called that unavoidable](bug-014-waiting-for-a-third.md), and it was, while a receipt could leave without a witness.
+[We had called that unavoidable](bugs/bug-014-waiting-for-a-third.md), and it was, while a receipt could leave without a witness.
 
 ## Decision
 

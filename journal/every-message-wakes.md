@@ -11,7 +11,7 @@ Only an urgent message woke a phone, because its sender asked the authority to. 
 | A shard's leader names phones to the authority's hosts, a share to each | Chosen. The first two were not built |
 
 A delivery pays for one addition to a queue. Twice a second, a thread of its own works out who is asleep, once for each conversation however many messages landed.
-Every node takes a phone to the same host, which so keeps it to one push a minute with no shared state. None of this is stored, and at first [a failure could lose an ordinary push](bug-ordinary-push-dies-with-a-server.md).
+Every node takes a phone to the same host, which so keeps it to one push a minute with no shared state. None of this is stored, and at first [a failure could lose an ordinary push](bugs/bug-ordinary-push-dies-with-a-server.md).
 
 A connection does not show that anyone is looking, so a device says when it is watching. It also marks an acknowledgement as quiet, since the relay cannot tell one from a message.
 Mutes and absences change too often for the directory's log. They are the authority's notes, and nodes ask for changes each second.

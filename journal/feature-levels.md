@@ -21,7 +21,7 @@ A shard logs the level only ahead of its next command. Logging it at once would 
 
 A device may hear of the level from the witness while some gateway is cut off from the authority, and that gateway may hold devices of 0.4.0.
 A second signed step, "all gateways have heard", would wait for ever on a dead one. So the signed item travels ahead of the data instead: device to gateway, and node to node, on the same ordered connections.
-`FeatureLevelsTest` fails without either hop. A node at first kept such hearsay [only in memory](bug-overheard-level-was-forgotten.md).
+`FeatureLevelsTest` fails without either hop. A node at first kept such hearsay [only in memory](bugs/bug-overheard-level-was-forgotten.md).
 
 ## How a device says what it supports
 

@@ -28,7 +28,7 @@ A message now remembers which results it has struck out.
 
 ## What 0.5.0 posted
 
-`OldPostings` takes over an order's standing messages when its next report comes. They count as the earliest, since their times were not kept. Where that, or a result's lost time, could strike out the wrong one, [both are in doubt](bug-hl7-strikes-another-old-sample.md).
+`OldPostings` takes over an order's standing messages when its next report comes. They count as the earliest, since their times were not kept. Where that, or a result's lost time, could strike out the wrong one, [both are in doubt](bugs/bug-hl7-strikes-another-old-sample.md).
 A repeat across the upgrade is known by its values, because its heading now says more.
 
 ## Costs
@@ -37,4 +37,4 @@ Each order now needs a look-up of its audience, and more notes on the device. Ne
 
 That doubt stays, since the same bytes can be the correction of another sample of a series, whose report is yet to arrive.
 
-A folder that has lost its notes cannot tell what it posted. They could be made again only if each message carried its order's identifiers, which was not built. Such posts are [put in doubt](bug-hl7-forgets-what-it-posted.md).
+A folder that has lost its notes cannot tell what it posted. They could be made again only if each message carried its order's identifiers, which was not built. Such posts are [put in doubt](bugs/bug-hl7-forgets-what-it-posted.md).

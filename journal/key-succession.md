@@ -1,6 +1,6 @@
 # Replacing the authority's key
 
-**The problem.** A stolen key meant a new hospital ([bug 060](bug-060-authority-key-cannot-be-replaced.md)). Naming a new key is easy once everyone has pinned a [root](root-key.md).
+**The problem.** A stolen key meant a new hospital ([bug 060](bugs/bug-060-authority-key-cannot-be-replaced.md)). Naming a new key is easy once everyone has pinned a [root](root-key.md).
 The hard part is saying which of the old key's signatures stand: they carry no date, histories rest on them, and signing a certificate again changes its id. The options that lost were weighed on paper.
 
 ## What stands
@@ -56,4 +56,4 @@ A million devices would fetch 15 TB of marks, and 11 TB of revocations. That was
 ## Left
 
 A thief with a listed device can put a forged revocation or decree into a chain, through an honest relay. It has no mark, so a device that checks that entry afterwards finds a broken link (`SuccessionTest`).
-Giving it a mark would make his decree count everywhere. Nodes that reach the authority [now refuse](bug-forgery-breaks-a-chain.md) what their directory lacks.
+Giving it a mark would make his decree count everywhere. Nodes that reach the authority [now refuse](bugs/bug-forgery-breaks-a-chain.md) what their directory lacks.

@@ -46,7 +46,7 @@ What a device does say is that it has caught up, which means that it has verifie
 
 - **Twice it was one full device,** by under 70 ms. There `bench` counts a message only once the list of conversations has been redrawn. The second time we also logged the device's store, which held them all when it spoke.
 - **In the first incident it was 962 deliveries.** The 40 that were logged came 1.4 s afterwards, to one device whose user had been added to that ward. After a join, readers get the newest entries at once and listeners wait for the older ones (`Announcer`), which would explain it.
-  It did not recur in the run that logged the store, so **that is not shown.** A test has since shown that order of calls, and it is [fixed](bug-caught-up-before-the-backlog.md).
+  It did not recur in the run that logged the store, so **that is not shown.** A test has since shown that order of calls, and it is [fixed](bugs/bug-caught-up-before-the-backlog.md).
 
 ## Not shown
 

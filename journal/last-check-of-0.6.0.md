@@ -6,7 +6,7 @@
 |---|---|---|
 | 517624e8 | Three, with 42 faults, 15,770 messages and 271,458 deliveries | None |
 | 6da3e5cd | Two: three zones, and the default layout | None |
-| 2968b38b, after which only the command `send` changed | Two, of both layouts, with 36 faults, 18,450 messages and 314,194 deliveries, on a starved machine | None, but [corrections stalled](bug-corrections-stall-in-a-busy-ward.md) |
+| 2968b38b, after which only the command `send` changed | Two, of both layouts, with 36 faults, 18,450 messages and 314,194 deliveries, on a starved machine | None, but [corrections stalled](bugs/bug-corrections-stall-in-a-busy-ward.md) |
 
 At first the checker caught 40 of 41 doctored records. It was made stricter about disowned messages, and then caught all.
 It does not see the command line, browsers, HL7, pushes, wrong clocks or lying servers. It does not judge fresh reads after a restore, and no message was really disowned.

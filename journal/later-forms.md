@@ -3,7 +3,7 @@
 ## The problem
 
 Every parser refuses what it does not know. In 0.4.0 that meant two things. A post of a new type was shown as "not text", so a correction
-left the old dose unmarked ([the bug](bug-unknown-correction.md)). And an entry of a new form was a broken link, whose alarm outlasted the update.
+left the old dose unmarked ([the bug](bugs/bug-unknown-correction.md)). And an entry of a new form was a broken link, whose alarm outlasted the update.
 
 ## Posts
 

@@ -13,7 +13,7 @@ showed neither at its start. From the alarm on, 25% of the devices' Java samples
 
 ## The loop: a late message cost as much as it was late
 
-To [mark a message as overtaken](bug-new-overtaken-mark-lost-when-crossed.md), a reader looks for its author's later words among the entries that the author had not seen.
+To [mark a message as overtaken](bugs/bug-new-overtaken-mark-lost-when-crossed.md), a reader looks for its author's later words among the entries that the author had not seen.
 Each push had a new reader, which loaded all of those, up to 1,024, and decrypted one for every device among them. In a hot channel nearly every message is crossed.
 So slow devices made senders miss more, and that made each delivery dearer on all 1,000 devices.
 

@@ -147,7 +147,7 @@ On a quiet machine of 32 cores, at `250dbe19`, which has no hold, with `--light 
 | `rekey-pauses.json` | 187, 171, 175 | 603, 544, 523 | 0.9 s |
 | `hot-churn.json` | 585, 514, 550 | 2,916, 2,953, 3,637 | 11.4 s, and in the other two runs one of 92 never finished |
 
-So a change of members can still starve in the hot channel. That was [mended later](bug-001-change-never-finishes.md).
+So a change of members can still starve in the hot channel. That was [mended later](bugs/bug-001-change-never-finishes.md).
 
 ## Where 300 racers' time goes
 

@@ -25,7 +25,7 @@ the round of probes, and Raft keeps a committed entry in the best log, so an hon
 At first it looked only if it found *no* other serving. A reader who compared that with the manual's promise found the gap: two disks are rolled back, and the third replica never stopped,
 but had been cut off and lacks the same entries. That is what recovering one of two sites looks like. `RolledBackTest` showed the shard going on.
 
-The witnesses are dialled as the process starts, beside the opening of the store. The shard [waits for every one](bug-026-rollback-without-witness.md).
+The witnesses are dialled as the process starts, beside the opening of the store. The shard [waits for every one](bugs/bug-026-rollback-without-witness.md).
 
 ## Whose word counts
 
@@ -43,7 +43,7 @@ and the log names the node. Raft itself trusts every node that is in the cluster
 
 ## What remains
 
-[The later entry](bug-026-rollback-without-witness.md) has the cases that were closed since, and those that cannot be.
+[The later entry](bugs/bug-026-rollback-without-witness.md) has the cases that were closed since, and those that cannot be.
 
 ## On real processes
 

@@ -20,4 +20,4 @@ The key is made on the operator's computer, and written before it is named. The 
 
 - A device that is enrolled by a thief pins the thief's root. Invitations should carry it once a succession exists.
 - The authority's six other secrets are still derived from its key. Storing them apart now would change the key file that 0.4.0 must still read, and add a file to back up. The old key is at hand during a succession, which can derive and store them then. That does not cover a key that is lost.
-- A damaged device store was rebuilt without its pin, [until that was kept apart](bug-damaged-store-forgets-the-root.md).
+- A damaged device store was rebuilt without its pin, [until that was kept apart](bugs/bug-damaged-store-forgets-the-root.md).

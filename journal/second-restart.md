@@ -61,4 +61,4 @@ Three local nodes with start-up caches, three senders, and one node dead for 10 
 
 ## Later
 
-[One more case](bug-014-waiting-for-a-third.md) no longer waits.
+[One more case](bugs/bug-014-waiting-for-a-third.md) no longer waits.

@@ -302,7 +302,7 @@ None lost, repeated, reordered or leaked a message.
 ### The size of the device
 
 The device was expected to shrink. Its sources had 26,092 lines in 0.2.0 and 27,894 before this reading, which added about 180 more. Two pieces that were written twice went.
-`HeldBackSends` [went later](bug-new-send-under-the-new-id-overtakes.md), for the store's own order.
+`HeldBackSends` [went later](bugs/bug-new-send-under-the-new-id-overtakes.md), for the store's own order.
 
 ## A third reading
 

@@ -25,4 +25,4 @@ Any of those founds the continuation's successor, and then both halves take mess
 
 ## Left
 
-Someone who is in only one half [is now warned too](bug-half-of-a-split-ward-is-not-warned.md). Nobody is warned before the founding is back, which no design can change.
+Someone who is in only one half [is now warned too](bugs/bug-half-of-a-split-ward-is-not-warned.md). Nobody is warned before the founding is back, which no design can change.

@@ -72,4 +72,4 @@ turns away a later founding, which the device reports.
 ## Rival admins
 
 If each branch of a fork has demoted the other's admin, both can continue the ward. The shard cannot refuse the second, since it cannot see who was an admin, and any member could then block the true one. Devices cannot pick one by a rule, since that would hand the ward to whichever admin the relay preferred.
-So members of both are warned where they write, and an admin retires hers, which is a plain removal of its members and needs no new form. Someone who is in only one of the two [hears of it from them](bug-half-of-a-split-ward-is-not-warned.md).
+So members of both are warned where they write, and an admin retires hers, which is a plain removal of its members and needs no new form. Someone who is in only one of the two [hears of it from them](bugs/bug-half-of-a-split-ward-is-not-warned.md).

@@ -53,7 +53,7 @@ The silent bot of 0.4.0 breaks a promise, and a script could show it on the real
 
 | Test | Verdict |
 |---|---|
-| `PlannerTest`, adding shards | The old refusal with two nodes of three was the [bug](bug-resume-needed-every-node.md). A new case pins what replaced it: no voter that is down, and at most one replica short, of five too |
+| `PlannerTest`, adding shards | The old refusal with two nodes of three was the [bug](bugs/bug-resume-needed-every-node.md). A new case pins what replaced it: no voter that is down, and at most one replica short, of five too |
 | `GoneAuthorTest`, a dismissal | As strict. It passes only with aged witnesses, and its old steps stay, word for word, as a known issue |
 | `WitnessedChangesTest`, an erasure | As strict. The old head of 1 described an order that was never handed back. Both heads are now exact |
 | `TurnstileTest`, 110 ms | The old bound was wrong: `Window` itself aims at a queue of 80 ms. The test also asks more now, that nothing waits at a gateway |
@@ -83,7 +83,7 @@ The README's ward that splits after a restore had only tests that ask for the wa
 
 ## A correction that was dated later
 
-**Checked by** a model that had not made [the change](bug-hl7-strikes-a-lone-old-result.md), by reading.
+**Checked by** a model that had not made [the change](bugs/bug-hl7-strikes-a-lone-old-result.md), by reading.
 
 `Hl7UpgradeIT` now dates its correction in 2999, and asserts the same. It asks less, and the old test was wrong. Its correction was dated before 0.5.0 posted the results, and 0.5.0 kept no report's time, so nothing showed which was the newer.
 It asked for a strike-out that could as well have removed the newer value. The old case is not lost: `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` asks that both values stand in doubt, though only on a note that imitates 0.5.0's.
@@ -91,7 +91,7 @@ The new date passes because a laboratory's clock is believed however far ahead i
 
 ## A second correction of what 0.5.0 posted
 
-**Checked by** a model that had not made [the change](bug-hl7-clock-ahead-strikes-a-newer.md).
+**Checked by** a model that had not made [the change](bugs/bug-hl7-clock-ahead-strikes-a-newer.md).
 
 One case of `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` wanted a correction of 0.5.0 struck out by one with a later date. It now wants both in doubt.
-The change is justified: the two dates are by different clocks, so the strike-out could as well have removed the newer value. The rule was wider than that reason, and [has been narrowed](bug-hl7-old-result-outlives-its-withdrawal.md).
+The change is justified: the two dates are by different clocks, so the strike-out could as well have removed the newer value. The rule was wider than that reason, and [has been narrowed](bugs/bug-hl7-old-result-outlives-its-withdrawal.md).

@@ -38,6 +38,6 @@ We expected less code, and got more. The four classes had 722 lines. `WantedRost
 
 ## Left
 
-- If an admin adds someone and then leaves by her own entry, and both are lost, no admin vouches for the addition. That is [fixed since](bug-change-is-lost-with-its-author.md).
+- If an admin adds someone and then leaves by her own entry, and both are lost, no admin vouches for the addition. That is [fixed since](bugs/bug-change-is-lost-with-its-author.md).
 - Those who are added again in one entry count as equally senior.
 - A send can still wait for one in an unrelated ward while a part is unfetched. Storing each send's ward does not help, since the device cannot tell the ward of an id that it has never fetched. A founding would have to list every earlier part.

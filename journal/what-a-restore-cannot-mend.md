@@ -21,15 +21,15 @@ Even then, a send stays unknown while an entry that might be it is on a phone th
 | What is lost | Why |
 |---|---|
 | A message that only an offline device holds, or a file that none does | Every replica's disk is gone, and the backup is older. No copy is in reach. Only a receipt that waited for a further copy would help, and only until that too is lost. A bucket for files is that, for files |
-| A key whose only holder is revoked | The same for its wraps. [The holder may be a thief](bug-031-key-of-one-who-left.md) |
-| Messages erased against a hold or a demotion that was lost | At level 3 the witnesses must lose it too. All that is online is then as if it had never been, and an erasure that waited for every device would wait for ever. [The alarm](bug-037-void-order-called-a-broken-link.md) cannot be excused without excusing a liar |
+| A key whose only holder is revoked | The same for its wraps. [The holder may be a thief](bugs/bug-031-key-of-one-who-left.md) |
+| Messages erased against a hold or a demotion that was lost | At level 3 the witnesses must lose it too. All that is online is then as if it had never been, and an erasure that waited for every device would wait for ever. [The alarm](bugs/bug-037-void-order-called-a-broken-link.md) cannot be excused without excusing a liar |
 | The messages of a successor that an earlier one displaces | The witnesses must lose the first founding. Those messages stay in a conversation of their own. [Two chains have no agreed order](split-by-a-restore.md), and may have different readers |
 
 We considered calling a displaced successor a rival, for the warning. But retiring it would remove its members, and removals there count in the true ward.
 
 ## A witness's date
 
-A change past the [length that the witness recorded](bug-050-former-admin-erases-copies.md) is void once its author is unseated. That also hits an honest change which no witness heard of, or which both forgot in a rollback.
+A change past the [length that the witness recorded](bugs/bug-050-former-admin-erases-copies.md) is void once its author is unseated. That also hits an honest change which no witness heard of, or which both forgot in a rollback.
 To every device that is the same as a forgery. A witness cannot tell a rollback from having been switched off, and if it said nothing after each outage, a former admin could forge after nearly every restore. The admins are told of such a removal.
 
 ## Dishonest parties
@@ -49,6 +49,6 @@ Each could be ended only by risking a wrong answer.
 |---|---|
 | A newcomer's send, behind hers in another ward, while both closed shards are down | The witnesses could say that the other ward has no successor, or the founding could list its earlier parts. But witnesses can lose their disks, and she cannot check a founder's list. Her "stop" would then overtake her "give" |
 | A new device, while both witnesses are down and only one colleague has written | That colleague may be the one who was removed. A second member's grant of a key does not help: it is unsigned in a short ward, and does not wait for lost removals to be repeated. A signed answer would be a new request. With three witnesses in three zones, nothing is saved meanwhile anyway |
-| A device that alone doubts a member | If its doubt counted, [any member could oust others](bug-039-devices-differ-on-an-old-part.md). If it sent, a thief's accomplice might read. The admins are told |
+| A device that alone doubts a member | If its doubt counted, [any member could oust others](bugs/bug-039-devices-differ-on-an-old-part.md). If it sent, a thief's accomplice might read. The admins are told |
 
 [Another page](what-needs-a-new-format.md) has a design for each of these.

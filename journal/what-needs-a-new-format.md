@@ -14,7 +14,7 @@ Its device signed it for index *h*+1, and every part of the system that is onlin
 | C | A colleague's entry at *h*+1, with a receipt | To complete it at *h*+1, which forks the part |
 
 The sender, the witnesses and all online readers hold the same bytes in all three, since a witness hears of a conversation's head only after its receipt. Every answer is wrong in one of them.
-[What they do hold](bug-041-saved-message-on-an-offline-phone.md#a-send-whose-place-was-taken) settles the sends that had lost their place.
+[What they do hold](bugs/bug-041-saved-message-on-an-offline-phone.md#a-send-whose-place-was-taken) settles the sends that had lost their place.
 
 **Folding two entries with one id does not help.** Say that "stop" is sent again, after a colleague's "give" in the successor. If the first copy stands, readers who lacked it have acted on give, stop, and are later shown stop, give.
 If the second stands, the phone in B has shown a saved message that then leaves its index, and a program there has been given it twice. Either breaks a promise that "unknown" keeps.
@@ -25,7 +25,7 @@ One at a witnessed hash is saved, and its sender rebuilds it. That costs a signa
 ## A copy of a folder repeats an erased message
 
 An erased entry keeps its sender, its seq and its body's hash. The body held the id, and a random nonce that the copy never had. So the copy is the same whether the original used this id or another, and must send in one case only.
-Refusing every id from then on would stop the program for good. A nonce that follows from the id and the text [lets a thief confirm a guess](bug-041-saved-message-on-an-offline-phone.md) at an erased message.
+Refusing every id from then on would stop the program for good. A nonce that follows from the id and the text [lets a thief confirm a guess](bugs/bug-041-saved-message-on-an-offline-phone.md) at an erased message.
 
 **Design.** The header carries a keyed hash of the id alone, which an erasure keeps.
 
@@ -64,14 +64,14 @@ A closed chain can be lengthened at any time by its relay and a former admin. He
 
 | Issue | Who held it in time | Design |
 |---|---|---|
-| An addition or title whose author was then dismissed | If an admin's device and a witness did, [it now repeats it](bug-change-is-lost-with-its-author.md). A plain member's word would let her and the author add a reader | The witnesses sign that they have kept a change, and its holder hands that back |
+| An addition or title whose author was then dismissed | If an admin's device and a witness did, [it now repeats it](bugs/bug-change-is-lost-with-its-author.md). A plain member's word would let her and the author add a reader | The witnesses sign that they have kept a change, and its holder hands that back |
 | A removal that rolled-back witnesses forgot | Only its author | The same |
 | A former admin's removal or erasure, with a witness under a week old | Nobody that is left | The same. An entry without that signature is then void, whatever the witness's age |
 
 ## A call, and a clock that moves between two runs
 
 An authority starts, and its notes of open calls are 13 hours old by its clock. Either the clock has moved and it must call, or it was down or has been restored from last night's backup, and must not. It holds the same bytes in each case.
-Calling in both would wake and page people for yesterday's answered messages after an ordinary restore. Dating the notes only forward [was tried](bug-restart-with-the-right-time-ends-calls.md).
+Calling in both would wake and page people for yesterday's answered messages after an ordinary restore. Dating the notes only forward [was tried](bugs/bug-restart-with-the-right-time-ends-calls.md).
 
 **Design.** While its clock stands set back, a run keeps one more note, renewed each minute: by how much, and the time by the clock as it was. A run that starts past that time takes the setting for undone. It starts `CallClock` that much behind, and the present code dates the notes again.
 That mends only a clock that was set during the last run. For one that was wrong from its start, or is wrong now, a node must say by its steady clock how long ago it last heard from the authority.
@@ -87,7 +87,7 @@ That mends only a clock that was set during the last run. For one that was wrong
 | An erasure after a second restore, while the keeper is offline | Her own proof is all that the shard sees, and it has no request with which to ask a witness | It asks the witnesses for the part's successors and their holds |
 | A former admin removes the successor's admins | The new shard judges by its own chain, where she is a founding admin | A founding seats no admin until a witness has signed the old part's last roster |
 | A revoked node key lengthens the old part | Honest receipts are under such keys too | The witnesses' signed last head, as above |
-| A revoked device's last honest message | [No trusted party saw it](bug-002-honest-messages-disowned.md) before the revocation | Receipts that witnesses sign, as above |
-| A tampered shared PC | It [holds the spare key](bug-054-tampered-pc.md), and nothing dates a sign-in's end | A key for each sign-in from the user's phone, and a dated end |
-| A modified member | See [the heir, the thief and the hold](bug-055-modified-member.md), and [the audit](bug-057-audit-proves-the-unreadable.md) | The authority signs that someone has no device. A repeated hold carries the keeper's entry or a witness's signature |
+| A revoked device's last honest message | [No trusted party saw it](bugs/bug-002-honest-messages-disowned.md) before the revocation | Receipts that witnesses sign, as above |
+| A tampered shared PC | It [holds the spare key](bugs/bug-054-tampered-pc.md), and nothing dates a sign-in's end | A key for each sign-in from the user's phone, and a dated end |
+| A modified member | See [the heir, the thief and the hold](bugs/bug-055-modified-member.md), and [the audit](bugs/bug-057-audit-proves-the-unreadable.md) | The authority signs that someone has no device. A repeated hold carries the keeper's entry or a witness's signature |
 | A modified member raises or withdraws the warning of a split | Someone in one half can read nothing of the other, so has only members' words. Any member can found a real rival. An honest member of both could contradict a false end, but not if it cites a length that the rival will never reach | The word carries the rival's receipt for the length that it cites. That stops a lasting withdrawal, but not a false warning |

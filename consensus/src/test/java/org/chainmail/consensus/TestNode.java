@@ -33,6 +33,7 @@ import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.identity.Identity;
 
 /** One node of a {@link TestCluster}, with what its listener has heard. */
@@ -49,6 +50,7 @@ final class TestNode implements Cluster.Listener {
   volatile OutsideRecord outside = OutsideRecord.NONE;
   volatile Runnable beforeApplying = () -> {};
   volatile Optional<BackupPlan> backup = Optional.empty();
+  volatile Level level = Level.NEWEST;
   volatile long floorBytes;
   volatile LongSupplier freeBytes = () -> Long.MAX_VALUE;
   volatile MeterRegistry meters;
@@ -202,6 +204,11 @@ final class TestNode implements Cluster.Listener {
 
   @Override
   public void onMapChange() {}
+
+  @Override
+  public Level level() {
+    return level;
+  }
 
   @Override
   public long freeBytes(Path folder) {

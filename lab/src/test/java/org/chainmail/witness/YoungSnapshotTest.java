@@ -22,6 +22,7 @@ import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.monitor.SyncTimes;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ class YoungSnapshotTest {
             folder.resolve("positions"),
             new LodgedChanges(folder.resolve("changes")),
             Runnable::run,
+            new JointWords.Overlap(() -> false, new SyncTimes(), Runnable::run),
             new Ticker() {
               @Override
               public long read() {

@@ -1,6 +1,7 @@
 package org.chainmail.witness;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +60,7 @@ final class LodgementStore {
   private static final byte[] OLD_PREFIX =
       Arrays.copyOf(new byte[] {'l'}, WitnessTuning.GROUP_BYTES);
 
-  private interface DiskWork {
+  interface DiskWork {
     void run() throws IOException;
   }
 
@@ -79,6 +81,7 @@ final class LodgementStore {
   private final Map<String, Long> newestLinks = new HashMap<>();
   private final Map<String, ByteString> unwritten = new HashMap<>();
   private final Multiset<Connection> unanswered = LinkedHashMultiset.create();
+  private CompletableFuture<Void> lastAnswers = CompletableFuture.completedFuture(null);
   private long links;
   private boolean mustSync;
 
@@ -87,6 +90,7 @@ final class LodgementStore {
       Path folder,
       LodgedChanges changes,
       Executor afterReads,
+      JointWords.Overlap overlap,
       Ticker ticker,
       Counter stored,
       Consumer<RuntimeException> onFailure)
@@ -96,7 +100,7 @@ final class LodgementStore {
     this.afterReads = afterReads;
     this.ticker = ticker;
     this.changes = changes;
-    joint = new JointWords(folder);
+    joint = new JointWords(folder, overlap, afterReads);
     this.stored = stored;
     this.onFailure = onFailure;
   }
@@ -215,20 +219,38 @@ final class LodgementStore {
     }
   }
 
-  /** It blocks this thread, since waking another would cost a receipt more than the sync does. */
   private void writeAndAnswer() throws IOException {
+    if (unanswered.isEmpty() || joint.isBusy()) {
+      return;
+    }
     writeChanges();
+    CompletableFuture<Void> kept = CompletableFuture.completedFuture(null);
     if (mustSync || !joint.words().isEmpty()) {
-      joint.putAll(unwritten);
+      kept = joint.putAll(unwritten);
     } else {
       for (var each : unwritten.entrySet()) {
         ownFilesOf(each.getKey()).write(each.getValue(), false);
       }
     }
     unwritten.clear();
-    stored.increment(unanswered.size());
-    unanswered.forEachEntry((node, count) -> node.send(Collections.nCopies(count, KEPT)));
+    Multiset<Connection> waiting = ImmutableMultiset.copyOf(unanswered);
     unanswered.clear();
+    // In order, since a node matches answers to words by counting.
+    lastAnswers = lastAnswers.runAfterBoth(kept, () -> answer(waiting));
+    var _ =
+        kept.whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                onDisk(this::writeAndAnswer);
+              } else {
+                onFailure.accept(new IllegalStateException("a word could not be synced", failure));
+              }
+            });
+  }
+
+  private void answer(Multiset<Connection> waiting) {
+    stored.increment(waiting.size());
+    waiting.forEachEntry((node, count) -> node.send(Collections.nCopies(count, KEPT)));
   }
 
   private WordFiles ownFilesOf(String name) throws IOException {

@@ -2,6 +2,7 @@ package org.chainmail.witness;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -14,10 +15,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,6 +29,7 @@ import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
@@ -33,6 +38,7 @@ import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.monitor.DiskWatch;
+import org.chainmail.wire.monitor.SyncTimes;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
@@ -77,6 +83,9 @@ public final class Witness implements AutoCloseable {
   private final EventLoopGroup disk = Transport.newGroup("witness-disk", 1);
   private final EventLoopGroup handshakes =
       Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
+  private final ExecutorService syncers =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("witness-sync-", 0).factory());
   private final ChannelGroup links = new DefaultChannelGroup(handshakes.next());
   private final DiskWatch watch = new DiskWatch(() -> 0, this::dropLinks);
   private final LodgementStore lodgements;
@@ -116,6 +125,10 @@ public final class Witness implements AutoCloseable {
             config.data().resolve("positions"),
             changes,
             watch.timing(nodes.next()),
+            new JointWords.Overlap(
+                () -> directory.level().isAtLeast(Level.FOUR),
+                new SyncTimes(),
+                watch.timing(syncers)),
             Ticker.systemTicker(),
             meters.counter("chainmail.witness.lodgements"),
             failure::complete);
@@ -251,6 +264,7 @@ public final class Witness implements AutoCloseable {
 
   private void release() {
     List.of(handshakes, sockets, nodes, owner, disk).forEach(Transport::shutDown);
+    MoreExecutors.shutdownAndAwaitTermination(syncers, Duration.ofSeconds(LONGEST_LEAVE_SECONDS));
     watch.close();
     lodgements.close();
     service.close();

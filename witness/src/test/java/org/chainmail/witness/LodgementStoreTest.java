@@ -3,6 +3,7 @@ package org.chainmail.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
@@ -30,6 +32,7 @@ import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.RocksDatabase;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.monitor.SyncTimes;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Lodgements;
@@ -48,6 +51,9 @@ class LodgementStoreTest {
   private Duration now = Duration.ZERO;
   private Care care = Care.WRITE;
   private Executor afterReads = Runnable::run;
+  private final SyncTimes times = new SyncTimes();
+  private final List<Runnable> syncs = new ArrayList<>();
+  private boolean levelAllowsOverlap;
 
   @ParameterizedTest
   @EnumSource(names = {"WRITE", "SYNC"})
@@ -184,11 +190,53 @@ class LodgementStoreTest {
     assertThat(talk(open()).getFirst().getAcquaintance().getPingsMap()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onASlowDiskSyncsOverlapFromLevelFour(boolean allowed) throws IOException {
+    care = Care.SYNC;
+    levelAllowsOverlap = allowed;
+    times.record(Duration.ofDays(1).toNanos());
+    LodgementStore store = open();
+    talk(store, FIRST);
+
+    assertThat(talk(store, FIRST, FIRST, LAST)).hasSize(allowed ? 1 : 4);
+    assertThat(syncs).hasSize(allowed ? 3 : 0);
+  }
+
+  @Test
+  void inWhateverOrderSyncsEndAnAnsweredWordOutlivesAnyOneFile() throws IOException {
+    levelAllowsOverlap = true;
+    Random random = new Random(1);
+    LodgementStore store = open();
+    EmbeddedChannel link = new EmbeddedChannel();
+    FrameHandler leader = connect(store, link, node);
+    int lodged = 0;
+    int answered = -1; // The first frame is no answer.
+    while (lodged < 200 || !syncs.isEmpty()) {
+      times.record(Duration.ofDays(1).toNanos());
+      if (lodged < 200 && (syncs.isEmpty() || random.nextInt(5) < 3)) {
+        lodge(leader, Care.SYNC, ByteString.copyFromUtf8("" + ++lodged));
+      } else {
+        syncs.remove(random.nextInt(syncs.size())).run();
+      }
+      answered += saidOn(link).size();
+      List<Path> files = MoreFiles.listFiles(folder.resolve("positions"));
+      Path damaged = files.get(random.nextInt(files.size()));
+      byte[] whole = Files.readAllBytes(damaged);
+      Files.write(damaged, new byte[5]);
+      assertThat(Integer.parseInt(talk(open()).getFirst().getLodgements(0).toStringUtf8()))
+          .isGreaterThanOrEqualTo(answered);
+      Files.write(damaged, whole);
+    }
+    assertThat(answered).isEqualTo(lodged);
+  }
+
   private LodgementStore open() throws IOException {
     return new LodgementStore(
         folder.resolve("positions"),
         new LodgedChanges(folder.resolve("changes")),
         afterReads,
+        new JointWords.Overlap(() -> levelAllowsOverlap, times, syncs::add),
         new Ticker() {
           @Override
           public long read() {

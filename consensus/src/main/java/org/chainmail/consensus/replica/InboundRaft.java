@@ -54,7 +54,14 @@ final class InboundRaft {
   /** Network thread only. */
   CompletableFuture<PeerReply> onRequest(PeerRequest request) {
     return switch (request.getRequestCase()) {
-      case APPEND -> onAppend(request, parse(AppendEntriesRequest.parser(), request.getAppend()));
+      case APPEND -> {
+        AppendEntriesRequest append = parse(AppendEntriesRequest.parser(), request.getAppend());
+        CompletableFuture<PeerReply> reply = onAppend(request, append);
+        // See LogAdapter. The leader counts no answer to a heartbeat towards a commit.
+        yield append.getEntriesCount() == 0
+            ? reply
+            : reply.thenCompose(it -> context.store().log().whenSynced().thenApply(_ -> it));
+      }
       case VOTE -> onVote(request, parse(RequestVoteRequest.parser(), request.getVote()));
       case TIMEOUT_NOW -> {
         TimeoutNowRequest now = parse(TimeoutNowRequest.parser(), request.getTimeoutNow());
@@ -116,7 +123,7 @@ final class InboundRaft {
 
   private @Nullable Message accept(AppendEntriesRequest append, RpcRequestClosure answer) {
     onLeaderHeard(append.getTerm());
-    node.onLeadersCommit(append.getCommittedIndex());
+    node.onLeadersWord(append.getTerm(), append.getCommittedIndex());
     if (wouldReplaceApplied(append)) {
       return giveWay();
     }

@@ -6,18 +6,29 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.storage.LogRecord;
 import org.chainmail.consensus.storage.SegmentLog;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.monitor.SyncTimes;
 import org.jspecify.annotations.Nullable;
 
-/** Lets JRaft use a {@link SegmentLog}, and times its syncs. */
+/**
+ * Lets JRaft use a {@link SegmentLog}, and times its syncs. JRaft writes one batch at a time, so on
+ * a slow disk a follower's are reported as stored before their sync ends, and {@link InboundRaft}
+ * holds its answers instead. A leader's are not, since JRaft counts those towards a commit.
+ */
 final class LogAdapter implements LogStorage {
 
   private static final long DROP_AFTER_MILLIS = 1_000;
@@ -28,8 +39,10 @@ final class LogAdapter implements LogStorage {
   private final Timer syncs;
   private long resets;
   private boolean shutDown;
-  private volatile boolean syncing;
-  private volatile long syncStartNanos;
+  private volatile Executor syncers;
+  private final SyncTimes times = new SyncTimes();
+  private final Queue<Long> syncingSinceNanos = new ConcurrentLinkedQueue<>();
+  private volatile long followedTerm;
 
   private final AtomicLong appendedBytes = new AtomicLong();
 
@@ -37,15 +50,29 @@ final class LogAdapter implements LogStorage {
     this.afterSync = afterSync;
     this.context = context;
     this.log = context.store().log();
+    this.syncers = context.services().workers();
     this.syncs =
         Timer.builder("chainmail.log.sync")
             .description("Writing and syncing a batch of log entries")
             .register(context.services().meters());
   }
 
-  /** The time that the sync in progress has taken, or 0. */
+  /** The time that the oldest sync in progress has taken, or 0. */
   long syncingNanos(long nowNanos) {
-    return syncing ? nowNanos - syncStartNanos : 0;
+    Long since = syncingSinceNanos.peek();
+    return since == null ? 0 : nowNanos - since;
+  }
+
+  /** Another replica leads that term, so this one never counts its entries towards a commit. */
+  void onFollowing(long term) {
+    followedTerm = term;
+  }
+
+  /** Stands in for a slow disk. */
+  @VisibleForTesting
+  void syncOn(Executor slow) {
+    syncers = slow;
+    times.record(TimeUnit.DAYS.toNanos(1));
   }
 
   long appendedBytes() {
@@ -74,7 +101,7 @@ final class LogAdapter implements LogStorage {
 
   @Override
   public long getLastLogIndex() {
-    return log.last().getIndex();
+    return log.lastWritten();
   }
 
   @Override
@@ -103,21 +130,50 @@ final class LogAdapter implements LogStorage {
   @Override
   public synchronized int appendEntries(List<LogEntry> entries) {
     long startNanos = System.nanoTime();
-    syncStartNanos = startNanos;
-    syncing = true;
-    boolean synced =
-        context.attempt(() -> log.append(entries.stream().map(LogAdapter::toRecord).toList()));
-    long tookNanos = System.nanoTime() - startNanos;
-
-    syncing = false;
+    syncingSinceNanos.add(startNanos);
+    List<LogRecord> records = entries.stream().map(LogAdapter::toRecord).toList();
     entries.forEach(entry -> appendedBytes.addAndGet(entry.getData().remaining()));
-    syncs.record(tookNanos, TimeUnit.NANOSECONDS);
+    if (mayOverlap(records)) {
+      return context.attempt(() -> appendSoon(records, startNanos)) ? entries.size() : 0;
+    }
+    boolean synced = context.attempt(() -> log.append(records));
+    onSyncEnded(startNanos);
     return synced && context.attempt(afterSync) ? entries.size() : 0;
+  }
+
+  private boolean mayOverlap(List<LogRecord> records) {
+    return times.areSlow()
+        && records.getFirst().term() == followedTerm
+        && records.getLast().term() == followedTerm
+        && records.stream().noneMatch(LogRecord::isVoters)
+        && Level.stated(context.services().reports().of(context.self()).getLevel())
+            .isAtLeast(Level.FOUR);
+  }
+
+  private void appendSoon(List<LogRecord> records, long startNanos) throws IOException {
+    var _ =
+        log.appendSoon(records, syncers)
+            .whenComplete(
+                (_, failure) -> {
+                  onSyncEnded(startNanos);
+                  if (failure == null) {
+                    context.attempt(afterSync);
+                  } else {
+                    context.fail(Throwables.getRootCause(failure));
+                  }
+                });
+  }
+
+  private void onSyncEnded(long startNanos) {
+    syncingSinceNanos.remove(startNanos);
+    long tookNanos = System.nanoTime() - startNanos;
+    times.record(tookNanos);
+    syncs.record(tookNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
   public synchronized boolean truncatePrefix(long firstIndexKept) {
-    if (firstIndexKept > log.last().getIndex() + 1) {
+    if (firstIndexKept > log.lastWritten() + 1) {
       return reset(firstIndexKept);
     }
     // JRaft reads an entry after checking its index and releasing its lock, and stops the replica
@@ -149,6 +205,7 @@ final class LogAdapter implements LogStorage {
   @Override
   public synchronized void shutdown() {
     shutDown = true;
+    context.attempt(log::awaitSyncs);
   }
 
   private static LogRecord toRecord(LogEntry entry) {

@@ -176,8 +176,9 @@ final class RaftNode extends NodeImpl {
     }
   }
 
-  void onLeadersCommit(long index) {
-    leadersCommit = index;
+  void onLeadersWord(long term, long commit) {
+    log.onFollowing(term);
+    leadersCommit = commit;
   }
 
   void measureLag(long nowNanos) {

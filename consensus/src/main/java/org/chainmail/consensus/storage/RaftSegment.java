@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * record = length u32, batch u32, term u64, index u64, is voters u8, payload CRC u32, CRC u32, payload
  * </pre>
  *
- * <p>{@code batch} is the offset at which the record's write began. A write begins only once the
- * one before is synced, so a bad record that is followed by a later batch is damage, and any other
- * is a torn write. The salt is part of each header's CRC, so neither a payload nor a stale record
- * can pose as one of this file's.
+ * <p>{@code batch} is the offset up to which the file was synced when the record was written. So a
+ * bad record before another's {@code batch} is damage, and any other is a torn write. A write that
+ * begins while the last is being synced starts at the next page, since a disk takes one write of a
+ * page at a time. That needs level 4. The salt is part of each header's CRC, so neither a payload
+ * nor a stale record can pose as one of this file's.
  */
 final class RaftSegment implements AutoCloseable {
   static final String SUFFIX = ".log";
@@ -36,6 +37,7 @@ final class RaftSegment implements AutoCloseable {
   private static final int FORMAT = 1;
   private static final int FILE_HEADER_BYTES = 24;
   private static final int HEADER_BYTES = 33;
+  private static final int PAGE_BYTES = 4096;
 
   /** A sync that does not grow the file needs no journal commit, so zeros are written ahead. */
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 20).asReadOnlyBuffer();
@@ -56,6 +58,7 @@ final class RaftSegment implements AutoCloseable {
   private int[] offsets = {FILE_HEADER_BYTES};
 
   private int count;
+  private int syncedBytes = FILE_HEADER_BYTES;
   private OptionalLong createdNanos = OptionalLong.empty();
   private volatile boolean scanned;
 
@@ -186,9 +189,41 @@ final class RaftSegment implements AutoCloseable {
     return record;
   }
 
-  /** Writes and syncs the records as one batch. */
+  /** Writes and syncs the records as one batch. No earlier sync may be under way. */
   void append(List<LogRecord> records) throws IOException {
-    int start = usedBytes();
+    write(records);
+    channel.force(false);
+    onSynced(usedBytes());
+  }
+
+  /** Gives what must then be forced and closed, on any thread. */
+  FileChannel appendUnsynced(List<LogRecord> records) throws IOException {
+    // Of its own and opened first, since a descriptor reports a failed write to just one sync.
+    FileChannel forSync = FileChannel.open(file, WRITE);
+    try {
+      write(records);
+      return forSync;
+    } catch (IOException e) {
+      forSync.close();
+      throw e;
+    }
+  }
+
+  synchronized void onSynced(int bytes) {
+    syncedBytes = bytes;
+  }
+
+  private synchronized int syncedBytes() {
+    return syncedBytes;
+  }
+
+  private static int nextPage(int offset) {
+    return Math.ceilDiv(offset, PAGE_BYTES) * PAGE_BYTES;
+  }
+
+  private void write(List<LogRecord> records) throws IOException {
+    int synced = syncedBytes();
+    int start = synced == usedBytes() ? synced : nextPage(usedBytes());
     int bytes = 0;
     for (LogRecord record : records) {
       bytes += HEADER_BYTES + record.payload().remaining();
@@ -197,7 +232,7 @@ final class RaftSegment implements AutoCloseable {
         bytes <= USUAL_WRITE_BYTES ? USUAL_WRITE.get().clear() : ByteBuffer.allocate(bytes);
     for (LogRecord record : records) {
       int at = out.position();
-      out.putInt(record.payload().remaining()).putInt(start);
+      out.putInt(record.payload().remaining()).putInt(synced);
       out.putLong(record.term()).putLong(record.index()).put((byte) (record.isVoters() ? 1 : 0));
       out.putInt(Disk.crc(record.payload().duplicate()));
       out.putInt(headerCrc(out, at)).put(record.payload().duplicate());
@@ -207,18 +242,29 @@ final class RaftSegment implements AutoCloseable {
       writeBytes(ZEROS.duplicate(), (long) start + bytes);
       fileBytes = (long) start + bytes + ZEROS.capacity();
     }
-    channel.force(false);
-    records.forEach(this::add);
+    for (LogRecord record : records) {
+      start = add(record, start);
+    }
   }
 
   /** Removes the records from {@code nextIndex} on. */
   void truncate(long nextIndex) throws IOException {
+    int kept = (int) (nextIndex - firstIndex);
+    // A scan looks for the next record at the end of this one, or else at the next page.
+    int end =
+        kept == 0
+            ? FILE_HEADER_BYTES
+            : offsets[kept - 1]
+                + HEADER_BYTES
+                + readBytes(offsets[kept - 1], Integer.BYTES).getInt();
     synchronized (this) {
-      count = (int) (nextIndex - firstIndex);
+      count = kept;
+      offsets[kept] = end;
     }
     fileBytes = usedBytes();
     channel.truncate(fileBytes);
     channel.force(true);
+    onSynced(usedBytes());
   }
 
   @Override
@@ -227,19 +273,28 @@ final class RaftSegment implements AutoCloseable {
   }
 
   private void scan(ByteBuffer bytes, Consumer<LogRecord> found) {
-    LogRecord record;
-    while ((record = parse(bytes, usedBytes())) != null && record.index() == nextIndex()) {
-      add(record);
-      found.accept(record);
-    }
+    while (scanAt(usedBytes(), bytes, found) || scanAt(nextPage(usedBytes()), bytes, found)) {}
+    onSynced(usedBytes());
   }
 
-  private synchronized void add(LogRecord record) {
+  private boolean scanAt(int at, ByteBuffer bytes, Consumer<LogRecord> found) {
+    LogRecord record = parse(bytes, at);
+    if (record == null || record.index() != nextIndex()) {
+      return false;
+    }
+    add(record, at);
+    found.accept(record);
+    return true;
+  }
+
+  /** Gives where it ends. */
+  private synchronized int add(LogRecord record, int at) {
     if (count + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
-    offsets[count + 1] = offsets[count] + HEADER_BYTES + record.payload().remaining();
-    count++;
+    offsets[count] = at;
+    offsets[++count] = at + HEADER_BYTES + record.payload().remaining();
+    return offsets[count];
   }
 
   private @Nullable LogRecord parse(ByteBuffer bytes, int at) {

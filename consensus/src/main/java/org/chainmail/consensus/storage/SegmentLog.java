@@ -1,6 +1,7 @@
 package org.chainmail.consensus.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -8,12 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.wire.identity.PrivateFiles;
@@ -22,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's log, in files of consecutive entries. Every change is durable once it returns. One
- * thread changes it, and any may read.
+ * A replica's log, in files of consecutive entries. Every change but {@link #appendSoon} is durable
+ * once it returns. One thread changes it, and any may read.
  */
 public final class SegmentLog implements AutoCloseable {
   public static final int SEGMENT_BYTES = 16 << 20;
@@ -32,6 +38,7 @@ public final class SegmentLog implements AutoCloseable {
   private static final int RECENT_ENTRIES = 32;
 
   private static final int MAX_RECENT_ENTRY_BYTES = 1 << 20;
+  private static final int MOST_SYNCS_AT_ONCE = 8;
   private static final Logger log = LoggerFactory.getLogger(SegmentLog.class);
 
   private final Path folder;
@@ -43,6 +50,12 @@ public final class SegmentLog implements AutoCloseable {
   private final AtomicReferenceArray<@Nullable LogRecord> recent =
       new AtomicReferenceArray<>(RECENT_ENTRIES);
   private volatile Position last = Positions.START;
+  private volatile long lastWritten;
+
+  /** Each completes after those before it. */
+  private final Queue<CompletableFuture<Void>> syncs = new ArrayDeque<>();
+
+  private volatile CompletableFuture<Void> allSynced = CompletableFuture.completedFuture(null);
 
   private SegmentLog(Path folder, int segmentBytes) {
     this.folder = folder;
@@ -102,6 +115,16 @@ public final class SegmentLog implements AutoCloseable {
     return last;
   }
 
+  /** The last entry that can be read, synced or not. */
+  public long lastWritten() {
+    return lastWritten;
+  }
+
+  /** Completes once all that has been written so far is synced. */
+  public CompletableFuture<Void> whenSynced() {
+    return allSynced;
+  }
+
   /** Whether the entries from this index on are so new that reading them hardly needs the disk. */
   public boolean isRecent(long index) {
     return index > last.getIndex() - RECENT_ENTRIES;
@@ -127,7 +150,7 @@ public final class SegmentLog implements AutoCloseable {
       return cached;
     }
     Map.Entry<Long, RaftSegment> holder = segments.floorEntry(index);
-    if (holder == null || index > last.getIndex()) {
+    if (holder == null || index > lastWritten) {
       return null;
     }
     try {
@@ -138,26 +161,78 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   public void append(List<LogRecord> records) throws IOException {
-    if (records.getFirst().index() != last.getIndex() + 1) {
+    awaitSyncs();
+    segmentFor(records).append(records);
+    onWritten(records);
+    last = records.getLast().position();
+  }
+
+  /** Returns once they can be read. Their sync does not wait for earlier ones to end. */
+  public CompletableFuture<Void> appendSoon(List<LogRecord> records, Executor syncers)
+      throws IOException {
+    awaitSyncsBeyond(MOST_SYNCS_AT_ONCE - 1);
+    RaftSegment segment = segmentFor(records);
+    FileChannel unsynced = segment.appendUnsynced(records);
+    int end = segment.usedBytes();
+    onWritten(records);
+    allSynced =
+        allSynced.runAfterBoth(
+            CompletableFuture.runAsync(() -> forceAndClose(unsynced), syncers),
+            () -> {
+              segment.onSynced(end);
+              last = records.getLast().position();
+            });
+    syncs.add(allSynced);
+    return allSynced;
+  }
+
+  private static void forceAndClose(FileChannel file) {
+    try (file) {
+      file.force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void awaitSyncs() throws IOException {
+    awaitSyncsBeyond(0);
+  }
+
+  private void awaitSyncsBeyond(int most) throws IOException {
+    for (; syncs.size() > most; syncs.remove()) {
+      try {
+        syncs.element().join();
+      } catch (CompletionException e) {
+        throw new IOException("the log in " + folder + " could not be synced", e.getCause());
+      }
+    }
+  }
+
+  private RaftSegment segmentFor(List<LogRecord> records) throws IOException {
+    if (records.getFirst().index() != lastWritten + 1) {
       throw new IllegalStateException(
-          "entry " + records.getFirst().index() + " does not follow " + last.getIndex());
+          "entry " + records.getFirst().index() + " does not follow " + lastWritten);
     }
-    RaftSegment segment = lastSegment();
-    if (segment.usedBytes() >= segmentBytes) {
-      segment = add(spares.newSegment(segment.nextIndex()));
+    if (lastSegment().usedBytes() < segmentBytes) {
+      return lastSegment();
     }
-    segment.append(records);
+    awaitSyncs(); // Only the last file may have a torn end.
+    return add(spares.newSegment(lastWritten + 1));
+  }
+
+  private void onWritten(List<LogRecord> records) {
     for (LogRecord record : records) {
       noteConfiguration(record);
       recent.set(
           slot(record.index()),
           record.payload().remaining() <= MAX_RECENT_ENTRY_BYTES ? record : null);
     }
-    last = records.getLast().position();
+    lastWritten = records.getLast().index();
   }
 
   /** Frees the files that hold only entries before {@code index}. */
   public void dropBefore(long index) throws IOException {
+    awaitSyncs();
     if (index > last.getIndex() + 1) {
       restartAt(index);
       return;
@@ -174,6 +249,7 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   public void dropAfter(long index) throws IOException {
+    awaitSyncs();
     if (index < last.getIndex()) {
       RaftSegment holder =
           scanned(Objects.requireNonNull(segments.floorEntry(index + 1)).getValue());
@@ -186,6 +262,7 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Drops every entry, to continue after a snapshot. */
   public void restartAt(long nextIndex) throws IOException {
+    awaitSyncs();
     forgetAfter(0);
     remove(segments.descendingMap().values(), false);
     add(RaftSegment.create(folder, nextIndex));
@@ -228,6 +305,7 @@ public final class SegmentLog implements AutoCloseable {
     Map.Entry<Long, RaftSegment> holder = segments.floorEntry(index);
     LogRecord record = holder == null ? null : scanned(holder.getValue()).read(index);
     recent.set(slot(index), record);
+    lastWritten = index;
     last = Positions.of(record == null ? 0 : record.term(), index);
   }
 

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import java.lang.reflect.Field;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.chainmail.consensus.machine.Replica;
 
 /** Stages moments that are too short to hit from outside. */
@@ -24,6 +25,11 @@ public final class ReplicaInsides {
           }
         });
     return ended;
+  }
+
+  /** Has a follower take its disk for slow, and leave its syncs to that executor. */
+  public static void syncOn(Replica replica, Executor slow) throws ReflectiveOperationException {
+    ((LogAdapter) field(replica, "logAdapter")).syncOn(slow);
   }
 
   private static Object field(Object owner, String name) throws ReflectiveOperationException {

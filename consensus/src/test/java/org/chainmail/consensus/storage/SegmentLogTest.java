@@ -11,6 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.chainmail.consensus.Faults;
 import org.chainmail.consensus.peer.Voters;
@@ -171,6 +175,75 @@ class SegmentLogTest {
     }
     byte[] file = Files.readAllBytes(onlyFile());
     return Arrays.copyOf(file, endOf(file, 5));
+  }
+
+  @Test
+  void entriesWhoseSyncsOverlapCanBeReadAtOnceAndCountOnceAllEarlierOnesAreSynced()
+      throws IOException {
+    List<Runnable> syncs = new ArrayList<>();
+    try (SegmentLog log = open(0, ONE_FILE)) {
+      var first = log.appendSoon(entries(1, 1, 2), syncs::add);
+      var second = log.appendSoon(entries(1, 3, 50), syncs::add);
+      assertThat(List.of(log.read(2), log.read(3))).isEqualTo(entries(1, 2, 3));
+
+      syncs.getLast().run();
+      assertThat(List.of(first, second, log.whenSynced())).noneMatch(CompletableFuture::isDone);
+      assertThat(log.last().getIndex()).isZero();
+
+      syncs.getFirst().run();
+      assertThat(second).isCompleted();
+      assertThat(log.last()).isEqualTo(Positions.of(1, 50));
+    }
+    assertThat(endOf(Files.readAllBytes(onlyFile()), 3)).isGreaterThan(4096);
+    assertThat(reopened(ONE_FILE)).isEqualTo(entries(1, 1, 50));
+  }
+
+  @Test
+  void aBadEntryIsDamageOnlyIfALaterOneWasWrittenAfterItsSync() throws IOException {
+    List<Runnable> syncs = new ArrayList<>();
+    try (SegmentLog log = open(0, ONE_FILE)) {
+      var _ = log.appendSoon(entries(1, 1, 1), syncs::add);
+      var _ = log.appendSoon(entries(1, 2, 2), syncs::add);
+      syncs.removeFirst().run();
+      var _ = log.appendSoon(entries(1, 3, 3), syncs::add);
+      syncs.forEach(Runnable::run);
+    }
+    byte[] written = Files.readAllBytes(onlyFile());
+
+    Faults.flipBitIn(onlyFile(), "entry 2.");
+    assertThat(reopened(ONE_FILE)).isEqualTo(entries(1, 1, 1));
+
+    Files.write(onlyFile(), written);
+    Faults.flipBitIn(onlyFile(), "entry 1.");
+    assertThatThrownBy(() -> open(0, ONE_FILE)).isInstanceOf(DamageException.class);
+  }
+
+  @Test
+  void overlappingSyncsMixWithOrdinaryOnesAndCutsAndNewFiles() throws IOException {
+    Random random = new Random(1);
+    Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS);
+    List<LogRecord> expected = new ArrayList<>();
+    for (int term = 1; term < 40; term++) {
+      try (SegmentLog log = open(0, 30_000)) {
+        for (int step = 0; step < 12; step++) {
+          List<LogRecord> batch =
+              entries(term, expected.size() + 1, expected.size() + 1L + random.nextInt(3));
+          expected.addAll(batch);
+          if (random.nextInt(5) == 0) {
+            log.append(batch);
+          } else {
+            var _ = log.appendSoon(batch, late);
+          }
+          if (random.nextInt(6) == 0) {
+            int kept = Math.max(0, expected.size() - random.nextInt(6));
+            expected.subList(kept, expected.size()).clear();
+            log.dropAfter(kept);
+          }
+        }
+        log.awaitSyncs();
+      }
+      assertThat(reopened(30_000)).isEqualTo(expected);
+    }
   }
 
   private SegmentLog filled(int count) throws IOException {

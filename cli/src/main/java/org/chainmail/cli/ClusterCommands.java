@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommands.Add.class,
       ClusterCommands.Drain.class,
       ClusterCommands.Abandon.class,
+      VouchCommand.class,
       ClusterCommands.Grow.class,
       ClusterCommands.Backup.class,
       VerifyBackupCommand.class,

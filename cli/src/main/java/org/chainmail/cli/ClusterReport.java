@@ -201,7 +201,10 @@ record ClusterReport(
                   chainmail cluster abandon %1$s\
                 """
                         .formatted(node))
-            .collect(joining());
+            .collect(joining())
+        + (status.getReady() || (outside + witness).isEmpty() && status.getAwaitedCount() == 0
+            ? ""
+            : "\nIf a server stays down after a power cut, 'chainmail cluster vouch' says how to go on without it.");
   }
 
   private static String dispute(ShardStatus shard) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -56,6 +57,43 @@ class RepairIT {
                       .out()
                       .contains("chainmail cluster abandon n4"));
       assertThat(ward.onCluster("cluster", "abandon", "n4").succeeds().out()).startsWith("Serving");
+    }
+  }
+
+  @Test
+  void afterAPowerCutAnOperatorVouchesForTheZonesThatCameBack(@TempDir Path folder)
+      throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up("--witnesses=3");
+      ward.awaitSettled();
+      assertThat(ward.onCluster("cluster", "vouch").exitsWith(Exit.ERROR).err())
+          .contains("nothing to vouch for");
+
+      ward.kill("n1", "n2", "n3", "w1", "w2", "w3");
+      LocalCluster cluster = LocalCluster.open(ward.dir());
+      List.of("w1", "w2", "n1", "n2").forEach(name -> cluster.server(name).start());
+      await()
+          .atMost(Typed.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(ward.onCluster("cluster", "status").succeeds().out())
+                      .startsWith("UNAVAILABLE")
+                      .contains("'chainmail cluster vouch'", "The witness w3 answers no node")
+                      .doesNotContain("witness w1", "witness w2"));
+      assertThat(ward.onCluster("cluster", "vouch").exitsWith(Exit.ERROR).err())
+          .contains("without n3 and w3, you vouch that", "Nothing was changed");
+
+      assertThat(
+              ward.onCluster("cluster", "vouch", "--nothing-went-back", "--wait=60")
+                  .succeeds()
+                  .out())
+          .startsWith("Serving");
+
+      ward.onCluster("cluster", "start", "n3").succeeds();
+      ward.onCluster("cluster", "status", "--settled=5").exitsWith(Exit.PENDING);
+      ward.onCluster("cluster", "start", "w3").succeeds();
+      assertThat(ward.onCluster("cluster", "status", "--settled=120").succeeds().out())
+          .doesNotContain("MAY LACK");
     }
   }
 

@@ -83,6 +83,8 @@ class ServersTourIT {
     tour.run("cluster stop n2", "is down");
     tour.run("cluster stop w1", "is down");
     tour.run("cluster start w1", "is up");
+    tour.run("cluster status --settled 120");
+    tour.exits(Exit.ERROR, "cluster vouch --nothing-went-back", "nothing to vouch for");
   }
 
   private HostAndPort authority() throws IOException {

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
+import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.GetStatus;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.ClusterMap;
@@ -78,6 +79,7 @@ final class OperatorCommands {
       case INIT -> init(MapEdits.found(command.getInit()));
       case BACKUP_TO -> backUp(command.getBackupTo());
       case ABANDON_NODE -> abandon(command, forwarded);
+      case VOUCH -> vouch(command, forwarded);
       case ADD_NODE ->
           edit(command, forwarded, map -> MapEdits.withNode(map, command.getAddNode()));
       case DRAIN_NODE ->
@@ -208,16 +210,34 @@ final class OperatorCommands {
     }
   }
 
-  /** Goes to every node, and not through the meta group, which may be waiting for this too. */
   private ClusterReply abandon(ClusterCommand command, boolean forwarded) {
     String node = command.getAbandonNode();
     if (!forwarded) {
       requireAwaited(node);
-      PeerRequest request = PeerRequest.newBuilder().setCommand(command).build();
-      var _ = services.links().callAll(services.links().linked(), request);
+      passToAll(command);
     }
     services.reports().abandon(node);
     return status();
+  }
+
+  private ClusterReply vouch(ClusterCommand command, boolean forwarded) {
+    if (!forwarded) {
+      requireCreated();
+      ClusterStatus status = wholeStatus().getStatus();
+      if (status.getReady() && status.getAwaitedCount() == 0) {
+        throw new RefusedException("nothing is waiting for a server to come back");
+      }
+      passToAll(command);
+    }
+    replicas.onVouched();
+    services.outside().onVouched();
+    return status();
+  }
+
+  /** Not through the meta group, which may be waiting for this too. */
+  private void passToAll(ClusterCommand command) {
+    PeerRequest request = PeerRequest.newBuilder().setCommand(command).build();
+    var _ = services.links().callAll(services.links().linked(), request);
   }
 
   private void requireAwaited(String node) {

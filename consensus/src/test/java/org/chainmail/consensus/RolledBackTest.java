@@ -70,6 +70,45 @@ class RolledBackTest {
     assertThat(closed()).containsExactly(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "old", "empty"})
+  void anOperatorsWordLetsTwoGoOnWithoutAZoneUnlessADiskIsKnownToHaveGoneBack(String disks)
+      throws IOException {
+    List<TestNode> rest = cluster.nodes.subList(0, 2);
+    Map<TestNode, Path> images = imagesOf(rest);
+    closedAfterStart();
+    ClusterCommand.Builder vouch = ClusterCommand.newBuilder().setVouch(true);
+    assertThat(cluster.anyUp().command(vouch).getError()).contains("nothing is waiting");
+    cluster.commit(0, "give dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "give dose"));
+    cluster.nodes.forEach(TestNode::crash);
+    switch (disks) {
+      case "old" -> rollBack(images);
+      case "empty" -> rest.getFirst().wipe();
+      default -> {}
+    }
+    witness.oneIsSilent = true;
+    rest.forEach(TestNode::start);
+    await()
+        .until(
+            () -> rest.stream().allMatch(it -> it.status().getAwaitedList().equals(List.of("n3"))));
+
+    cluster.run(vouch);
+
+    if (disks.equals("current")) {
+      cluster.commit(0, "stop dose");
+    } else {
+      await()
+          .during(Duration.ofSeconds(2))
+          .until(
+              () -> rest.stream().allMatch(it -> it.state(0) == ReplicaStatus.State.UNCONFIRMED));
+    }
+    witness.oneIsSilent = false;
+    cluster.nodes.getLast().start();
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "give dose"));
+    assertThat(closed()).containsExactly(false);
+  }
+
   @Test
   void oldCopiesOfAMajorityCloseTheShardThoughALaggingReplicaNeverStopped() throws IOException {
     TestNode lagging = cluster.nodes.getLast();

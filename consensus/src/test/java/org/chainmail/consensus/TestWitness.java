@@ -23,6 +23,7 @@ final class TestWitness {
   volatile Set<String> cutOff = Set.of();
   volatile CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
   volatile List<String> members = List.of();
+  volatile boolean oneIsSilent;
   volatile boolean far;
   volatile CompletableFuture<Boolean> answerToChanges = CompletableFuture.completedFuture(true);
   final Queue<String> changes = new ConcurrentLinkedQueue<>();
@@ -69,6 +70,15 @@ final class TestWitness {
 
       @Override
       public Optional<Map<String, Position>> lodged(ByteString founding, int shard, Panel panel) {
+        return heard(shard, panel).filter(_ -> !oneIsSilent);
+      }
+
+      @Override
+      public Map<String, Position> heardSoFar(ByteString founding, int shard) {
+        return heard(shard, Panel.getDefaultInstance()).orElse(Map.of());
+      }
+
+      private Optional<Map<String, Position>> heard(int shard, Panel panel) {
         return Optional.of(lodgedFor(shard))
             .filter(_ -> answers && canLodge(panel) && !node.equals(unheard));
       }

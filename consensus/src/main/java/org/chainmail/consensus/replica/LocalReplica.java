@@ -302,6 +302,10 @@ final class LocalReplica implements Replica {
     return readmission.legacy(parts.node.promised());
   }
 
+  void onVouched() {
+    context.inLane(() -> readmission.onVouched(System.nanoTime()));
+  }
+
   /** Looks at the replica's surroundings. Called regularly, and whenever a link changes. */
   void tick() {
     if (tickQueued.compareAndSet(false, true)) {

@@ -97,6 +97,9 @@ public interface OutsideRecord {
     return "the witnesses";
   }
 
+  /** An operator has given her word that this node was not resumed from a snapshot. */
+  default void onVouched() {}
+
   /** Every witness that does not answer this node, by name if that is known. */
   default List<String> silentWitnesses() {
     return List.of();

@@ -48,6 +48,9 @@ final class Readmission {
   /** How long a follower that has found the shard rolled back gives its leader to find so too. */
   private static final long AWAIT_LEADER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** So that the operator's word covers no server that is started much later. */
+  private static final long VOUCHED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final Logger log = LoggerFactory.getLogger(Readmission.class);
 
   /** What a node that has been given up for lost would say, if it were started empty. */
@@ -80,6 +83,7 @@ final class Readmission {
   private OptionalLong couldCloseAtNanos = OptionalLong.empty();
   private volatile Panel panel;
   private boolean probing;
+  private long vouchedUntilNanos = System.nanoTime();
   private long nextProbeNanos = System.nanoTime();
 
   Readmission(
@@ -187,6 +191,11 @@ final class Readmission {
 
   private Panel openPanel() {
     return context.isClosed() ? Panel.getDefaultInstance() : context.witnesses().panelInLog();
+  }
+
+  /** An operator has given her word that no running server has gone back in time. */
+  void onVouched(long nowNanos) {
+    vouchedUntilNanos = nowNanos + VOUCHED_NANOS;
   }
 
   void hold(String maker, Pledge pledge, Placement placement) throws IOException {
@@ -380,7 +389,14 @@ final class Readmission {
       nextProbeNanos = System.nanoTime(); // The witnesses were read for another log than these.
       return;
     }
-    Optional<Floor> unaided = ReturnRule.floor(answers);
+    Optional<Floor> vouched =
+        System.nanoTime() - vouchedUntilNanos < 0 && !serving
+            ? ReturnRule.floorIfNoneWentBack(answers).filter(it -> !isRefuted(it, round))
+            : Optional.empty();
+    if (vouched.isPresent()) {
+      committed = Optional.of(committed.orElse(Map.of()));
+    }
+    Optional<Floor> unaided = ReturnRule.floor(answers).or(() -> vouched);
     Map<String, ProbeReply> counted =
         unaided.isPresent() ? replies : withAbandoned(placement, replies);
     Floor found =
@@ -460,6 +476,11 @@ final class Readmission {
     boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
+  }
+
+  private static boolean isRefuted(Floor vouched, Round round) {
+    return round.witnessedSoFar.stream()
+        .anyMatch(word -> WitnessRule.lacks(vouched.position(), word));
   }
 
   /** Replicas that reach too few witnesses may have been resumed, and not know it yet. */

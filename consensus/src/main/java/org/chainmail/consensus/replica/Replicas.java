@@ -74,6 +74,11 @@ public final class Replicas {
     }
   }
 
+  /** An operator has given her word that no running server has gone back in time. */
+  public void onVouched() {
+    open().values().forEach(LocalReplica::onVouched);
+  }
+
   public void tick() {
     open().values().forEach(LocalReplica::tick);
     folders.values().stream()

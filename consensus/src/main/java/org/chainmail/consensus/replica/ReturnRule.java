@@ -50,6 +50,21 @@ final class ReturnRule {
         : Optional.empty();
   }
 
+  /**
+   * On an operator's word that the disks of those that answer are current, Raft's majority will do.
+   * Empty if any of them is known not to be.
+   */
+  static Optional<Floor> floorIfNoneWentBack(Answers answers) {
+    List<String> voters = answers.placement.getVotersList();
+    long answering = voters.stream().filter(it -> !silent(answers).contains(it)).count();
+    return Optional.of(floorOf(answers))
+        .filter(floor -> answering >= Groups.majority(voters.size()) && !floor.lost())
+        .filter(
+            _ ->
+                !answers.own.hasOwed()
+                    && answers.others.values().stream().noneMatch(ProbeReply::hasOwed));
+  }
+
   private static Floor floorOf(Answers answers) {
     Map<String, ProbeReply> replies = new HashMap<>(answers.others);
     replies.put(answers.self, answers.own);

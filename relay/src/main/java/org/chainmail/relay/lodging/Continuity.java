@@ -66,6 +66,11 @@ final class Continuity {
         witness, (_, doubt) -> doubt.joinedWith(new Doubt(doubt.unheard, Set.of(witness))));
   }
 
+  /** An operator has given her word that no snapshot was resumed. */
+  void onVouched() {
+    doubts.replaceAll((_, _) -> new Doubt(Set.of(), Set.of()));
+  }
+
   /** Gives whether that was news. */
   boolean onAnswer(String witness) {
     Doubt own = doubts.get(witness);

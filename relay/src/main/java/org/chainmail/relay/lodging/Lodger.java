@@ -115,6 +115,10 @@ final class Lodger {
     settle();
   }
 
+  void onVouched() {
+    links.onVouched();
+  }
+
   void onLodgedByAnother(int key, Position committed, String witness) {
     lodgedByOthers.row(key).merge(witness, committed, Positions::max);
     settle();

@@ -112,6 +112,11 @@ final class WitnessLinks implements WitnessLink.Listener {
     review();
   }
 
+  void onVouched() {
+    continuity.onVouched();
+    review();
+  }
+
   private void review() {
 
     reach = survey();

@@ -171,6 +171,13 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   }
 
   @Override
+  public synchronized void onVouched() {
+    if (!closed) {
+      loop.execute(lodger::onVouched);
+    }
+  }
+
+  @Override
   public List<String> silentWitnesses() {
     return lodger.silent();
   }

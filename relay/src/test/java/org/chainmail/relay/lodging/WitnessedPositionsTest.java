@@ -326,6 +326,9 @@ class WitnessedPositionsTest {
                   node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()
                       == (second == Memory.WHOLE));
     }
+
+    node.onVouched();
+    await().atMost(PATIENCE).until(() -> node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join());
   }
 
   enum Memory {

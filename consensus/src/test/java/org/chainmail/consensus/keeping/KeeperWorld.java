@@ -98,7 +98,7 @@ final class KeeperWorld {
       Replica it = replicas[node];
       nodes[node] =
           mix(
-              it.role.ordinal(),
+              it.role.name().hashCode(),
               it.term,
               it.log.end.checksum(),
               it.applied.end.checksum(),

@@ -339,7 +339,9 @@ class WitnessedPositionsTest {
   }
 
   private void resetAll(Memory second) {
-    served.forEach(connection -> connection.channel().close());
+    for (Connection connection : served) {
+      var _ = connection.channel().close();
+    }
     Map<Long, Long> counts = pingsByWitness.row(1);
     switch (second) {
       case WHOLE -> {}

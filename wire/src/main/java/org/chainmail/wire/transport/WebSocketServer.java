@@ -70,7 +70,10 @@ public final class WebSocketServer implements AutoCloseable {
     connections = accepted;
     listener =
         Transport.bind(Transport.server(group, MOST_HANDSHAKES).childHandler(initializer), address);
-    Runnable dropAll = () -> accepted.forEach(Channel::close);
+    Runnable dropAll =
+        () -> {
+          var _ = accepted.close();
+        };
     trust.keys().watch(dropAll);
     var _ = listener.closeFuture().addListener(_ -> trust.keys().unwatch(dropAll));
   }

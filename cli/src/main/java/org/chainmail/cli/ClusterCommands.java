@@ -59,7 +59,8 @@ final class ClusterCommands {
     @Override
     int run(Session session) throws InterruptedException {
       if (limit != null) {
-        return showWhen(session, limit, status -> new ClusterHealth(status).isSettled());
+        return showWhen(
+            session, limit, status -> status.getSettled() && session.report(status).isSettled());
       }
       try {
         ClusterStatus status = session.status();

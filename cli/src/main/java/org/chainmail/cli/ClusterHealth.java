@@ -18,11 +18,6 @@ import org.chainmail.consensus.placement.Groups;
 
 /** Judges how well a cluster serves, from one node's account of it. */
 record ClusterHealth(ClusterStatus status) {
-  /** Whether the next server may be restarted. */
-  boolean isSettled() {
-    return status.getSettled() && unreachedWitnesses().isEmpty();
-  }
-
   /** Each with the nodes that it does not answer. */
   ListMultimap<String, String> unreachedWitnesses() {
     ListMultimap<String, String> nodes = MultimapBuilder.treeKeys().arrayListValues().build();
@@ -89,9 +84,7 @@ record ClusterHealth(ClusterStatus status) {
       BackupHealth backup = new BackupHealth(status);
       boolean bucketsWork =
           filesProblems().isEmpty() && backup.failures().isEmpty() && !backup.isFlawed();
-      return (allServersWork && isSettled() && cutOff().isEmpty() && bucketsWork
-              ? "Healthy"
-              : "Serving")
+      return (allServersWork && cutOff().isEmpty() && bucketsWork ? "Healthy" : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();

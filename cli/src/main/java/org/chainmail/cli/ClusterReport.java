@@ -81,7 +81,7 @@ record ClusterReport(
         .put("lacks_room", status.getLacksRoom())
         .put("ready", status.getReady())
         .put("unreached_witnesses", List.copyOf(health().unreachedWitnesses().keySet()))
-        .put("settled", health().isSettled());
+        .put("settled", isSettled());
   }
 
   @Override
@@ -155,6 +155,13 @@ record ClusterReport(
         + new BackupHealth(status).sentence().map(it -> "\n\n" + it).orElse("")
         + new HostsReport(levels.support()).sentence().map(it -> "\n\n" + it).orElse("")
         + levels.sentence().map(it -> "\n\n" + it).orElse("");
+  }
+
+  /** Whether the next server may be restarted. */
+  boolean isSettled() {
+    return status.getSettled()
+        && health().unreachedWitnesses().isEmpty()
+        && new HostsReport(levels.support()).allServe();
   }
 
   private ClusterHealth health() {
@@ -270,7 +277,7 @@ record ClusterReport(
                 .formatted(exposed, status.getShardsCount());
     return "%s (as %s sees it).%s%s%s"
         .formatted(
-            health().describe(stopped.isEmpty() && idle.isEmpty()),
+            health().describe(stopped.isEmpty() && idle.isEmpty() && isSettled()),
             status.getReportedBy(),
             zones,
             placement,

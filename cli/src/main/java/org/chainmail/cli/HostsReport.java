@@ -12,6 +12,12 @@ record HostsReport(List<Levels.Server> hosts) {
     this(support.map(LevelSupport::hosts).orElse(List.of()));
   }
 
+  boolean allServe() {
+    return hosts.stream()
+        .map(Levels.Server::getHost)
+        .allMatch(it -> it == Levels.Server.Host.LEADS || it == Levels.Server.Host.FOLLOWS);
+  }
+
   Optional<String> sentence() {
     return hosts.isEmpty()
         ? Optional.empty()

@@ -3,10 +3,16 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.ReplicaStatus.State;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.authority.Levels;
+import org.chainmail.wire.directory.LevelSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterReportTest {
   @Test
@@ -87,6 +93,23 @@ class ClusterReportTest {
         .contains("The witness w2 does not answer n0.", "The witness w3 answers no node.")
         .containsPattern("(?m)^w3 +UNREACHABLE");
     assertThat(report.json().toString()).contains("\"settled\":false");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOLLOWS", "CATCHING_UP", "NOT_HEARD"})
+  void norIsOneWhoseAuthorityLacksAHost(Levels.Server.Host third) {
+    var status = ClusterStatus.newBuilder().setReportedBy("n0").setMetaLeader("n0");
+    status.setCreated(true).setReady(true).setSettled(true);
+    var levels = Levels.newBuilder().setActive(Level.NEWEST.number());
+    levels.addServersBuilder().setName("a1").setHost(Levels.Server.Host.LEADS);
+    levels.addServersBuilder().setName("a3").setHost(third);
+
+    var report =
+        new ClusterReport(status.build(), List.of(), Optional.of(new LevelSupport(levels.build())));
+
+    boolean whole = third == Levels.Server.Host.FOLLOWS;
+    assertThat(report.toString()).startsWith(whole ? "Healthy" : "Serving");
+    assertThat(report.json().toString()).contains("\"settled\":" + whole);
   }
 
   @Test

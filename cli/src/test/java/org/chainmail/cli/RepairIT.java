@@ -69,8 +69,9 @@ class RepairIT {
       assertThat(ward.onCluster("cluster", "vouch").exitsWith(Exit.ERROR).err())
           .contains("nothing to vouch for");
 
-      ward.kill("n1", "n2", "n3", "w1", "w2", "w3");
       LocalCluster cluster = LocalCluster.open(ward.dir());
+      cluster.nodes().forEach(Server::kill);
+      cluster.witnesses().forEach(Server::kill);
       List.of("w1", "w2", "n1", "n2").forEach(name -> cluster.server(name).start());
       await()
           .atMost(Typed.PATIENCE)

@@ -38,7 +38,7 @@ By 3, one of them gives *b* a receipt at *i*. In B that is the second receipt fo
 | More keepers in the three zones | The proof does not count them |
 | Go on in a successor, and so use no index again | That is safe, and is what a restore does. But it closes every conversation after an honest power cut, and may hide a removal |
 
-A fourth place that stores, a counter in hardware, or a person who knows what happened each break an assumption. So an operator may vouch for it: *no disk of the running zones was put back from a copy*.
+A fourth place that stores, a counter in hardware, or a person who knows what happened each break an assumption. So an operator may vouch for it: *no disk of the running zones was put back from a copy*. That is `cluster vouch`.
 
 ## The same for one server
 

@@ -46,12 +46,15 @@ A replica goes back to any part of any leader's log, each to its own, so no snap
 | 3 | One disk, and one keeper at any time | 2, 1, any, 0 | 4,927,191 |
 | 3 | All disks, and one keeper | 2, 1, any, 0 | 486,986 |
 | 3 | All memories, and one keeper | 2, 1, any, 0 | 1,446,688 |
+| 3 | Nothing | 1, 2, any, 1 | 7,678,082 |
+| 3 | All disks, and one keeper | 2, 2, any, 0 | 19,228,987 |
+| 6 | All disks, and one zone | 2, 1, 0, 0 | 10,719,625 |
 | 6 | Nothing | 1, 1, 0, 0; and 1, 0, 2, 0 | 177,709; 4,993 |
 | 6 | One disk, and one zone at any time | 1, 0, 1, 0 | 177,610 |
 | 6 | All memories, and one zone | 2, 0, 1, 0 | 412,027 |
 | 2; 1 | All disks | 2, 1, any, 0 | 119,557; 31,586 |
 
-Seeded random runs with four commands, four elections and three crashes add about a million steps for each kind of rollback with three keepers, and a tenth of that with six.
+All memories with two elections did not finish in 700 s. Seeded random runs with four commands, four elections and three crashes add about a million steps for each kind of rollback with three keepers, and a tenth of that with six.
 
 | Left out | What follows |
 |---|---|
@@ -94,4 +97,21 @@ At 40,000 messages a second of about 700 bytes (computed), early words come to 5
 
 ## State
 
-The rules and the model exist. The servers do not use them yet.
+The rules and the model exist, and **the servers do not use them yet.** They do [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bug-reset-beside-a-dead-witness.md), which rule 6 needs.
+`cluster vouch` ends the wait for a zone. Until step 2 it is also the only way past one missing server.
+
+The steps left, each of which can ship by itself at level 4:
+
+1. **Late words, with the swap and the fence.** A keeper stores a `Kept` for each cluster and shard, in the editions of `JointWords`. `MachineDriver.lead` fences and reads before it lodges. With no entries there is nothing to adopt. A refused leader takes the keepers' term only after a quorum has promised it.
+   - Words stay signed by a node, or a witness could close a shard, and later put commands in its log.
+   - The checksum must run over the term. Today's covers one command, and two empty ones are equal.
+   - `Closing` needs each *term's* last commit, to know which tail to keep. So the nodes' own words stay, but may name only what a quorum has accepted. A fenced leader's would otherwise close the shard.
+   - A change of panel needs both panels for the fence too. Add that to the model first.
+2. **Standing in,** in `Readmission.endRound`, where `floorIfNoneWentBack` is now. Read first, and leap only if the log passes, or a waiting replica would use up its `Lineage`. Do not stand in while another replica hears a leader.
+   - `InboundRaft` already sets aside a replica whose applied entries a leader contradicts, but only in closed shards. Snapshots need the same.
+   - A replica must not campaign more than `TERMS_APART` past the last term that it knows to be fenced. The leap rests on that.
+   - If the shard closes before the silent replica is back, that one must drop what it applied beyond the keepers' word. This is not in the model.
+   - The meta group and the authority's have no keepers. Messages flow without the first. The second needs its own decision, since it would then depend on the witnesses.
+3. **Early words.** `OutboundRaft` first sees an entry with its index. The opening entry holds several commands at one position, which `ShardMachine.apply`, the backups and `SetAsideReplica` must take. Entries need a ring file that is written over within the time that erasure promises, and the security page must say that witnesses see sealed bodies. `Closing` must keep a tail that a keeper holds. Then `Seconding` goes.
+4. **A keeper in its own process,** and then on the authority's hosts. It needs a port, which an upgraded site's firewall may not pass, and a certificate there. A panel should take it only once every replica reaches it.
+   Nobody has yet measured whether the 1.2 s that receipts waited beside a crowd was for processors, the collector or the disk. A process of its own helps only with the collector.

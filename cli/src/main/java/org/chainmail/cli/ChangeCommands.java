@@ -3,9 +3,15 @@ package org.chainmail.cli;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.FileSource;
+import org.chainmail.device.queue.Request;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,21 +29,36 @@ final class ChangeCommands {
 
     abstract Send change(Device device, Conversation conversation) throws Exception;
 
-    List<UserId> newcomers() {
-      return List.of();
+    @Override
+    final int run(Device device) throws Exception {
+      return settle(change(device, findToWrite(device, name)));
     }
+  }
+
+  /** One that must not undo what is asked for while it waits. */
+  abstract static class Queued extends DeviceAction {
+    @Parameters(index = "0", paramLabel = "CONV", description = CONVERSATION)
+    String name;
+
+    abstract Deed deed();
 
     @Override
     final int run(Device device) throws Exception {
-      Send change = change(device, findToWrite(device, name));
+      Deed deed = deed();
+      SendId place = device.requests().keepPlace(name);
+      Conversation named = findToWrite(device, name);
+      Request request = Messages.request(named.id(), deed, SendOptions.DEFAULT, named);
+      Send change = device.requests().submit(request, place, FileSource.NONE);
       int status = settle(change);
-      MemberChange.tellWhoIsNotOnStaff(this, device, newcomers(), change.await(Duration.ZERO));
+      if (deed instanceof Deed.Members members) {
+        tellWhoIsNotOnStaff(members.added(), change.await(Duration.ZERO));
+      }
       return status;
     }
   }
 
   @Command(name = "add", description = "Add members, who can then read the history too.")
-  static final class Add extends Change {
+  static final class Add extends Queued {
     @Parameters(
         index = "1..*",
         arity = "1..*",
@@ -53,18 +74,13 @@ final class ChangeCommands {
     @Nullable Boolean admin;
 
     @Override
-    List<UserId> newcomers() {
-      return users;
-    }
-
-    @Override
-    Send change(Device device, Conversation conversation) throws Exception {
-      return new MemberChange(List.of(), users, admin).send(this, device, conversation);
+    Deed deed() {
+      return new Deed.Members(List.of(), users, Optional.ofNullable(admin));
     }
   }
 
   @Command(name = "remove", description = "Remove members, who can read nothing that follows.")
-  static final class Remove extends Change {
+  static final class Remove extends Queued {
     @Parameters(
         index = "1..*",
         arity = "1..*",
@@ -74,8 +90,8 @@ final class ChangeCommands {
     List<UserId> users = new ArrayList<>();
 
     @Override
-    Send change(Device device, Conversation conversation) throws Exception {
-      return new MemberChange(users, List.of(), null).send(this, device, conversation);
+    Deed deed() {
+      return new Deed.Members(users, List.of(), Optional.empty());
     }
   }
 
@@ -111,7 +127,7 @@ final class ChangeCommands {
   }
 
   @Command(name = "tag", description = "Say which patient a conversation is about, as its admin.")
-  static final class Tag extends Change {
+  static final class Tag extends Queued {
     @Mixin PatientOptions about = new PatientOptions();
 
     @Option(names = "--none", description = "In place of --patient: it is about no one patient.")
@@ -125,10 +141,8 @@ final class ChangeCommands {
     }
 
     @Override
-    Send change(Device device, Conversation conversation) throws Exception {
-      await(conversation.catchUp());
-      Conversation newest = Successors.onFrom(device, conversation).getLast();
-      return newest.tag(about.patient());
+    Deed deed() {
+      return new Deed.Tag(about.patient());
     }
   }
 }

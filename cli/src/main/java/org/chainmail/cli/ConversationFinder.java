@@ -30,8 +30,6 @@ final class ConversationFinder {
   private static final int SHORTEST_PREFIX = 8;
   private static final int RECENT_ENTRIES = 1000;
   private static final Duration BRIEFLY = Duration.ofSeconds(5);
-  private static final int ROLE_CHARS = 255;
-  private static final int ROLES_SEARCHED = 200;
   private static final String WROTE = "cli.wrote.";
   private static final String READ = "cli.shown.";
 
@@ -78,7 +76,7 @@ final class ConversationFinder {
     if (urgent && isTitleOf(found, name) && device.isOnline()) {
       // It may be the user's first call to a role of that name, which then needs an id to offer.
       CompletableFuture<Optional<Duty>> role =
-          searchForRole(name).exceptionally(_ -> Optional.empty());
+          device.onCall().named(name).exceptionally(_ -> Optional.empty());
       if (DeviceAction.finishes(role, Comparators.min(action.patience, BRIEFLY))
           && role.get().isPresent()) {
         Conversation call = action.await(device.onCall().writeTo(role.get().get().role()));
@@ -283,16 +281,7 @@ final class ConversationFinder {
   }
 
   Optional<Duty> roleNamed(String name) throws InterruptedException, ExecutionException {
-    return action.await(searchForRole(name));
-  }
-
-  private CompletableFuture<Optional<Duty>> searchForRole(String name) {
-    return name.length() > ROLE_CHARS
-        ? CompletableFuture.completedFuture(Optional.empty())
-        : device
-            .onCall()
-            .search(name, ROLES_SEARCHED)
-            .thenApply(all -> all.stream().filter(duty -> isCalled(duty, name)).findAny());
+    return action.await(device.onCall().named(name));
   }
 
   private Summary only(String name, List<Summary> found) {

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import com.google.common.base.Joiner;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -227,7 +228,7 @@ abstract class DeviceAction extends Action {
   /** Reports an outcome, and gives the exit status for it. */
   final int report(Send send, Outcome reached) {
     Outcome outcome = asLeft(send, reached);
-    JsonObject line = Wording.json(send.conversation().id(), send.id(), outcome);
+    JsonObject line = Wording.json(send, outcome);
     print(Wording.of(outcome), line);
     toldOfUnknown = outcome.equals(Outcome.UNKNOWN);
     return Exit.of(outcome);
@@ -248,6 +249,16 @@ abstract class DeviceAction extends Action {
         .flatMap(Summary::duty)
         .ifPresent(duty -> tell("Now " + Wording.of(duty) + "."));
     tellCautions(conversation);
+  }
+
+  /** If that is why a founding or a change was refused. */
+  final void tellWhoIsNotOnStaff(List<UserId> users, Outcome outcome)
+      throws InterruptedException, ExecutionException {
+    if (Wording.namedAStranger(outcome)) {
+      tell(
+          "These users are not on the staff, and have no enrolled device: %s. Check the names, or invite them first."
+              .formatted(Joiner.on(", ").join(await(device.colleagues().notOnStaff(users)))));
+    }
   }
 
   /** Each is said once. */

@@ -13,8 +13,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Requests;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Toolbox;
+import org.chainmail.device.Reseating;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParameterException;
@@ -48,6 +50,7 @@ final class FailureReporter {
     err.println("chainmail: " + message.replace("\t", "  "));
     return switch (failure) {
       case CommandFailure known -> known.status();
+      case Reseating.NoSuchMember _ -> Exit.REFUSED;
       case ClusterException it when it.isUnconfirmed() -> Exit.PENDING;
       default -> Exit.ERROR;
     };
@@ -84,6 +87,7 @@ final class FailureReporter {
     boolean isWrapper =
         failure instanceof CompletionException
             || failure instanceof ExecutionException
+            || failure instanceof Requests.Unreadable
             || failure instanceof UncheckedIOException;
     Throwable cause = failure.getCause();
     return isWrapper && cause != null ? unwrap(cause) : failure;

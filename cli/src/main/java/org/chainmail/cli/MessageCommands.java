@@ -7,8 +7,12 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.FileSource;
+import org.chainmail.device.queue.Request;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -89,14 +93,17 @@ final class MessageCommands {
 
     @Override
     int run(Device device) throws Exception {
-      RequestTime came = RequestTime.now();
+      SendId place = device.requests().keepPlace(name);
       Conversation conversation = findToWrite(device, name);
       Message own = messageIn(device, conversation, it -> it.author().equals(device.user()));
       Conversation newest = Successors.onFrom(device, conversation).getLast();
-      SendOptions options = SendOptions.DEFAULT.withId(Messages.idOf(id)).withAge(came.age());
-      Send send =
-          Messages.withdraw(
-              device, newest, own, new Printed(device, newest).sight().declareIn(options));
+      SendOptions options =
+          new Printed(device, newest)
+              .sight()
+              .declareIn(SendOptions.DEFAULT.withId(Messages.idOf(id)));
+      Request withdrawal =
+          Messages.request(own.conversation(), new Deed.Withdraw(index), options, newest);
+      Send send = device.requests().submit(withdrawal, place, FileSource.NONE);
       int status = report(send, send.await(patience));
       if (status == Exit.PENDING) {
         tellPending();

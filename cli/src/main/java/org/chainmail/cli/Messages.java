@@ -21,8 +21,13 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Reached;
+import org.chainmail.device.queue.Address;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.Request;
+import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
 /** What commands and programs do with a message that they name by its index. */
@@ -91,13 +96,29 @@ final class Messages {
     return named.acknowledge(message);
   }
 
-  static Send withdraw(Device device, Conversation newest, Message message, SendOptions options) {
-    if (!message.author().equals(device.user())
-        || message.content().filter(it -> !it.isRemark()).isEmpty()) {
-      throw new CommandFailure(
-          "#" + message.index() + " is not a message of yours, so nothing was withdrawn.");
-    }
-    return Content.withdrawing(message).sendTo(newest, options);
+  static Deed.Say say(
+      Content text,
+      Optional<Patient> patient,
+      boolean urgent,
+      @Nullable Long reply,
+      @Nullable Long correct,
+      Optional<Path> file) {
+    Content words = patient.map(text::about).orElse(text);
+    return new Deed.Say(
+        urgent ? words.asUrgent() : words,
+        Optional.ofNullable(reply),
+        Optional.ofNullable(correct),
+        file.map(it -> String.valueOf(it.getFileName())));
+  }
+
+  /** For a handle in whose part the options say what was read, and whose conditions must hold. */
+  static Request request(ConversationId to, Deed deed, SendOptions options, Conversation handle) {
+    return new Request(
+        new Address.Part(to),
+        deed,
+        options.withId(options.id().orElseGet(SendId::random)),
+        Optional.of(handle.id()),
+        handle.conditions());
   }
 
   static List<Reached> reached(DeviceAction action, Device device, Message message)

@@ -36,7 +36,7 @@ final class NewCommand extends DeviceAction {
     device.conversationsTitledLike(title).get().forEach(same -> tell(titleInUse(same)));
     Send founding = await(device.found(wanted));
     Outcome outcome = founding.await(patience);
-    MemberChange.tellWhoIsNotOnStaff(this, device, members, outcome);
+    tellWhoIsNotOnStaff(members, outcome);
     return reportFounding(founding, outcome);
   }
 

@@ -62,7 +62,11 @@ final class OutboxCommand extends DeviceAction {
     awaitSettled(device, conversation);
     int status = Exit.DONE;
     for (Listed one : unsent) {
-      Outcome outcome = device.outcome(one.id()).join().orElse(one.outcome());
+      Outcome outcome = device.outcome(one.id()).join().orElse(null);
+      if (outcome == null) {
+        status = Math.max(status, Exit.REFUSED); // It ended before its turn, as a notice has said.
+        continue;
+      }
       String text = one.text();
       print(
           "%s  %s: %s"

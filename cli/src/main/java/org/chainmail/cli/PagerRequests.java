@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.chainmail.client.Conversation;
@@ -19,51 +20,39 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.cluster.Waiting;
-import org.chainmail.device.TeamCalls;
 import org.chainmail.protocol.UserId;
 
 /** Serves a pipe's requests about reaching people, and about being left in peace. */
-record PagerRequests(
-    DeviceAction action,
-    Device device,
-    PipeAddresses addresses,
-    PipeOutput output,
-    LaterWords laterWords) {
+record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses, Answers answers) {
   private static final Duration LONGEST_WATCH = Duration.ofHours(1);
 
-  void mute(PipeRequest request, boolean muted, PipeInput.Line line, LaterAttention later)
-      throws InterruptedException, ExecutionException {
+  void mute(PipeRequest request, boolean muted) throws InterruptedException, ExecutionException {
     Conversation conversation = addresses.existing(request).getLast();
-    action.await(conversation.catchUp());
-    boolean isSoAlready = conversation.isMuted().get() == muted;
-    later.change(
-        action, line, /* silences= */ muted, isSoAlready, () -> conversation.setMuted(muted));
-    answer(request, "muted", AttentionCommands.json(conversation.id(), muted));
+    if (DeviceAction.stored(conversation).isEmpty()) {
+      action.await(conversation.catchUp());
+    }
+    action.await(conversation.setMuted(muted));
+    answers.answer(request, "muted", AttentionCommands.json(conversation.id(), muted));
   }
 
-  void goOffDuty(PipeRequest request, PipeInput.Line line, LaterAttention later)
-      throws IOException, InterruptedException, ExecutionException {
+  void goOffDuty(PipeRequest request) throws IOException, InterruptedException, ExecutionException {
     Instant until = AttentionCommands.timeIn(required(request.until(), "until"));
     Optional<UserId> cover = Optional.ofNullable(request.cover()).map(UserId::typed);
-    later.change(
-        action,
-        line,
-        /* silences= */ true,
-        /* isSoAlready= */ false,
-        () -> device.goOffDuty(until, cover));
-    answer(request, "duty", AttentionCommands.json(device.user(), device.absence().get()));
+    action.await(device.goOffDuty(until, cover));
+    answers.answer(request, "duty", AttentionCommands.json(device.user(), device.absence().get()));
   }
 
-  void comeOnDuty(PipeRequest request, PipeInput.Line line, LaterAttention later)
+  void comeOnDuty(PipeRequest request) throws InterruptedException, ExecutionException {
+    action.await(device.comeOnDuty());
+    answers.answer(request, "duty", AttentionCommands.json(device.user(), Optional.empty()));
+  }
+
+  /** {@code changed} completes once the changes that were asked for before have ended. */
+  void showDuty(PipeRequest request, CompletableFuture<?> changed)
       throws InterruptedException, ExecutionException {
-    boolean isSoAlready = device.absence().get().isEmpty();
-    later.change(action, line, /* silences= */ false, isSoAlready, device::comeOnDuty);
-    answer(request, "duty", AttentionCommands.json(device.user(), Optional.empty()));
-  }
-
-  void showDuty(PipeRequest request) throws InterruptedException, ExecutionException {
     UserId user = UserId.typed(required(request.user(), "user"));
-    answer(
+    changed.get();
+    answers.answer(
         request,
         "duty",
         AttentionCommands.json(user, AttentionCommands.absenceOf(action, device, user)));
@@ -73,19 +62,21 @@ record PagerRequests(
     Message urgent =
         Messages.at(action, addresses.existing(request), required(request.index(), "index"));
     List<Reached> all = Messages.reached(action, device, urgent);
-    answer(
+    answers.answer(
         request, "reached", new JsonObject().put("people", Lists.transform(all, Messages::json)));
   }
 
-  /**
-   * Holds up later requests until every role's call is saved, so that the pipe does not end first.
-   */
-  void callTeam(PipeRequest request, RequestTime came)
-      throws InterruptedException, ExecutionException {
+  /** Keeps the call's places, and gives the work that looks its roles up. */
+  Answers.Work callTeam(PipeRequest request) {
     Content words = Content.of(required(request.text(), "text"));
-    SendId id =
-        TeamCallCommand.start(
-            action, device, request.id(), required(request.roles(), "roles"), words, came);
+    List<String> roles = required(request.roles(), "roles");
+    List<SendId> places = TeamCallCommand.keepPlaces(device, roles);
+    return () ->
+        watch(request, TeamCallCommand.start(action, device, request.id(), roles, words, places));
+  }
+
+  private void watch(PipeRequest request, SendId id)
+      throws InterruptedException, ExecutionException {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -93,9 +84,9 @@ record PagerRequests(
                 device,
                 id,
                 LONGEST_WATCH,
-                leg -> answer(request, "team", TeamCallCommand.json(leg)));
+                leg -> answers.answer(request, "team", TeamCallCommand.json(leg)));
           } catch (InterruptedException | ExecutionException | RuntimeException e) {
-            output.error(request.ref(), FailureReporter.explain(e));
+            answers.error(request.ref(), FailureReporter.explain(e));
           }
         });
     BooleanSupplier isSent =
@@ -103,11 +94,10 @@ record PagerRequests(
             device.onCall().teamCall(id).join().stream()
                 .flatMap(it -> it.legs().stream())
                 .allMatch(leg -> leg.call().isPresent() || leg.failure().isPresent());
-    output.alsoAwait(isSent);
+    answers.alsoAwait(isSent);
     boolean _ = Waiting.until(action.patience, isSent);
     List<TeamCall.Leg> legs = device.onCall().teamCall(id).get().orElseThrow().legs();
-    legs.forEach(it -> laterWords.onEarlier(TeamCalls.sendOf(id, it.role())));
-    answer(
+    answers.answer(
         request,
         "team_called",
         new JsonObject().put("id", id).put("roles", Lists.transform(legs, TeamCallCommand::json)));
@@ -118,18 +108,17 @@ record PagerRequests(
     NoticeCommands.Posted posted =
         NoticeCommands.post(
             action, device, audience, request.id(), required(request.text(), "text"));
-    output.alsoAwait(
+    answers.alsoAwait(
         () ->
             posted.sends().stream()
                 .noneMatch(
                     it -> device.outcome(it).join().orElse(null) instanceof Outcome.Pending));
-    posted.sends().forEach(laterWords::onEarlier);
-    answer(request, "posted", posted.json());
+    answers.answer(request, "posted", posted.json());
   }
 
   void countNotice(PipeRequest request) throws InterruptedException, ExecutionException {
     String audience = required(request.audience(), "audience");
-    answer(
+    answers.answer(
         request,
         "count",
         NoticeCommands.json(NoticeCommands.count(action, device, audience, request.id())));
@@ -138,10 +127,6 @@ record PagerRequests(
   void acknowledge(PipeRequest request, Message notice)
       throws InterruptedException, ExecutionException {
     action.await(device.boards().acknowledge(notice));
-    answer(request, "acknowledged", new JsonObject());
-  }
-
-  private void answer(PipeRequest request, String event, JsonObject fields) {
-    output.emit(fields.put("event", event).put("ref", request.ref()));
+    answers.answer(request, "acknowledged", new JsonObject());
   }
 }

@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Subscription;
+import org.chainmail.client.content.Reading;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -26,8 +26,8 @@ final class PipeFollow {
 
   private final DeviceAction action;
   private final Device device;
-  private final PipeOutput output;
-  private final Function<Conversation, Piped> shown;
+  private final Answers output;
+  private final PipeOrders orders;
   private final PipeRequest request;
   private final Map<ConversationId, Long> positions = new HashMap<>();
   private final Set<ConversationId> joined = ConcurrentHashMap.newKeySet();
@@ -35,15 +35,11 @@ final class PipeFollow {
   private final Set<ConversationId> overtaken = ConcurrentHashMap.newKeySet();
 
   PipeFollow(
-      DeviceAction action,
-      Device device,
-      PipeOutput output,
-      Function<Conversation, Piped> shown,
-      PipeRequest request) {
+      DeviceAction action, Device device, Answers output, PipeOrders orders, PipeRequest request) {
     this.action = action;
     this.device = device;
     this.output = output;
-    this.shown = shown;
+    this.orders = orders;
     this.request = request;
   }
 
@@ -124,9 +120,9 @@ final class PipeFollow {
   }
 
   private void follow(Conversation conversation, long from) {
-    Piped given = shown.apply(conversation);
-    Playback playback =
-        new Playback(action, device, conversation, given.reading(), /* following= */ true);
+    Piped given = device.thread().call(core -> orders.shown(core, conversation.id())).join();
+    Reading reading = new Reading(device, conversation);
+    Playback playback = new Playback(action, device, conversation, reading, /* following= */ true);
     playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {
       conversation.catchUp().get();
@@ -184,6 +180,6 @@ final class PipeFollow {
   }
 
   private void end(Conversation conversation, String why) {
-    output.emit(PipeOutput.errorEvent(request.ref(), why).put("conversation", conversation.id()));
+    output.emit(Answers.errorEvent(request.ref(), why).put("conversation", conversation.id()));
   }
 }

@@ -14,11 +14,16 @@ import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.content.Patient;
+import org.chainmail.device.queue.Address;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a pipe's input. */
@@ -99,7 +104,7 @@ record PipeRequest(
     return fieldIn(line, "ref");
   }
 
-  static @Nullable String fieldIn(String line, String name) {
+  private static @Nullable String fieldIn(String line, String name) {
     try (JsonParser parser = JSON.createParser(line)) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -114,6 +119,48 @@ record PipeRequest(
     } catch (IOException _) {
       return null;
     }
+  }
+
+  /** Of a line that may be broken in any way. Empty unless it is a tag that says where. */
+  static Optional<Address> tagAddressIn(String line) {
+    if (!"tag".equals(fieldIn(line, "op"))) {
+      return Optional.empty();
+    }
+    return MalformedException.orEmpty(
+            () ->
+                Optional.ofNullable(fieldIn(line, "conversation"))
+                    .<Address>map(id -> new Address.Part(ConversationId.parse(id))))
+        .or(
+            () ->
+                Optional.ofNullable(fieldIn(line, "role"))
+                    .map(name -> new Address.Role(name, Optional.empty())));
+  }
+
+  /** Only a message that cites no other is new. */
+  Address address(boolean isNewMessage) {
+    if (user != null && !isNewMessage) {
+      throw new CommandFailure(
+          "Only a new message can name a \"user\". Its outcome gives the \"conversation\" to name otherwise.");
+    }
+    if (user != null && (conversation != null || role != null)) {
+      throw new CommandFailure(
+          "A request names just one of \"user\", \"conversation\" and \"role\".");
+    }
+    if (role != null && conversation != null) {
+      throw new CommandFailure("A request names a \"conversation\" or a \"role\", not both.");
+    }
+    if (user != null) {
+      return new Address.Colleague(UserId.typed(user));
+    }
+    return role != null
+        ? new Address.Role(role, Optional.empty())
+        : new Address.Part(ConversationId.parse(required(conversation, "conversation")));
+  }
+
+  static List<UserId> users(@Nullable List<String> logins) {
+    return logins == null
+        ? List.of()
+        : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
   }
 
   Optional<Patient> about() {

@@ -3,7 +3,7 @@ package org.chainmail.cli;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
-import org.chainmail.client.Conversation;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -12,34 +12,39 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
-import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
-import org.jspecify.annotations.Nullable;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.protocol.ConversationId;
 
 /**
  * What a pipe's program has seen of a conversation. A line that was written to it may still lie
- * unread in its input, so only what the program itself says or cites counts.
+ * unread in its input, so only what the program itself says or cites counts. For the device's
+ * thread, but for what a follow calls.
  */
 final class Piped {
   private static final String WRITTEN_NOTE = "cli.piped.";
   private static final String AHEAD_NOTE = "cli.piped-before-successor.";
+  private static final int PAGE_ENTRIES = 64;
 
   private final Device device;
-  private final Conversation conversation;
-  private final Printed printed;
+  private final ConversationId id;
+  private final ConversationCore conversation;
+  private final Given given;
+  private final ConversationReading reading;
   private ReadMark written;
 
-  Piped(Device device, Conversation conversation) {
+  Piped(Device device, DeviceCore core, ConversationId id) {
     this.device = device;
-    this.conversation = conversation;
-    printed = new Printed(device, conversation);
-    written = noted(WRITTEN_NOTE + conversation.id());
+    this.id = id;
+    conversation = core.conversation(id);
+    given = new Given(core);
+    reading = new ConversationReading(device.user(), conversation.history());
+    written = given.noted(WRITTEN_NOTE + id);
   }
 
-  Reading reading() {
-    return printed.reading();
-  }
-
+  /** For a follow. */
   void write(Playback playback, BiConsumer<Item, Annotations> writer)
       throws InterruptedException, ExecutionException {
     ReadMark batch =
@@ -52,16 +57,12 @@ final class Piped {
               writer.accept(item, annotations);
             });
     onWritten(batch);
-    ReadMark before = noted(WRITTEN_NOTE + conversation.id());
-    ReadMark after = before.plus(batch);
-    if (!after.equals(before)) {
-      device.putNote(WRITTEN_NOTE + conversation.id(), after.encode()).join();
-    }
+    device.thread().perform(_ -> given.addToNote(WRITTEN_NOTE + id, batch)).get();
   }
 
-  /** The follow has given all of this part so far, and now goes on in its successor. */
+  /** A follow has given all of this part so far, and now goes on in its successor. */
   void onLedOn() {
-    device.putNote(AHEAD_NOTE + conversation.id(), written().encode()).join();
+    device.putNote(AHEAD_NOTE + id, written().encode()).join();
   }
 
   boolean reaches(long index) {
@@ -71,9 +72,13 @@ final class Piped {
   /** On the program's word. */
   void onSeen(long index) {
     if (!reaches(index)) {
-      throw new CommandFailure("\"seen\" is not an index that this device has given out there.");
+      throw notGivenOut();
     }
     onTakenIn(Spans.of(0, index));
+  }
+
+  static ChainmailException notGivenOut() {
+    return new ChainmailException("\"seen\" is not an index that this device has given out there.");
   }
 
   /** A program reads its input in order, so it has had all that was written before the original. */
@@ -84,45 +89,45 @@ final class Piped {
   }
 
   private void onTakenIn(Spans seen) {
-    printed.onTakenInByProgram(new ReadMark(seen, written().setAside()));
-    for (Conversation part : Successors.partsOf(device, conversation)) {
-      if (part.equals(conversation)) {
-        break;
-      }
-      new Printed(device, part).onTakenInByProgram(noted(AHEAD_NOTE + part.id()));
-    }
+    given.add(id, new ReadMark(seen, written().setAside()));
+    conversation.history().parts().stream()
+        .takeWhile(part -> !part.equals(id))
+        .forEach(part -> given.add(part, given.noted(AHEAD_NOTE + part)));
   }
 
   Sight sight() {
-    return printed.sight();
+    return sight(Long.MAX_VALUE);
   }
 
   /** No further than the program says, whatever else it or its user has read. */
   Sight sightThrough(long seen) {
-    return printed.sight(lastWithoutNews(seen, shown()));
+    return sight(lastWithoutNews(seen, shown()));
   }
 
-  Conversation aboutThePatientSeen(@Nullable Long seen, Conversation handle)
-      throws InterruptedException, ExecutionException {
-    return printed.aboutTheKnownPatient(seen, handle);
+  private Sight sight(long head) {
+    return conversation.summary().isEmpty()
+        ? new Sight(0, Spans.NONE)
+        : reading.sight(given::of, head);
   }
 
   private long shown() {
-    return DeviceAction.stored(conversation).map(Summary::shown).orElse(0L);
+    return conversation.summary().map(Summary::shown).orElse(0L);
   }
 
   /** A follow gives only messages, so a program cannot name the other entries that come after. */
   private long lastWithoutNews(long seen, long shown) {
-    for (long next = seen + 1; next <= shown; ) {
-      List<Item> page = conversation.page(next, shown).join();
-      for (Item item : page) {
-        if (item instanceof Message message
-            && !message.author().equals(device.user())
+    for (long next = seen + 1; next <= shown; next += PAGE_ENTRIES) {
+      long through = Math.min(shown, next + PAGE_ENTRIES - 1);
+      List<Item> page = conversation.history().tryBetween(next, through).orElse(null);
+      if (page == null) {
+        return next - 1;
+      }
+      for (Message message : Item.messagesIn(page)) {
+        if (!message.author().equals(device.user())
             && message.payload().filter(Content::isRemark).isEmpty()) {
-          return Math.min(shown, message.index() - 1);
+          return message.index() - 1;
         }
       }
-      next = page.isEmpty() ? shown + 1 : page.getLast().index() + 1;
     }
     return shown;
   }
@@ -133,9 +138,5 @@ final class Piped {
 
   private synchronized void onWritten(ReadMark more) {
     written = written.plus(more);
-  }
-
-  private ReadMark noted(String name) {
-    return device.note(name).join().map(ReadMark::decode).orElse(ReadMark.NONE);
   }
 }

@@ -19,6 +19,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Requests;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
@@ -27,6 +28,9 @@ import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Sight;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.FileSource;
+import org.chainmail.device.queue.Request;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -121,8 +125,13 @@ final class SendCommand extends DeviceAction {
         && !spec.commandLine().getParseResult().originalArgs().contains("--")) {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
-    RequestTime came = RequestTime.now();
     SendOptions chosen = options();
+    Requests requests = device.requests();
+    InputLines lines =
+        text.equals("-")
+            ? new InputLines(new Lines(System.in, Limits.TEXT_BYTES), requests, name)
+            : null;
+    SendId place = lines == null ? requests.keepPlace(name) : null;
     // It may catch up before it is queued, and must not go by a title that the user has not seen.
     boolean goesByTitle =
         !text.equals("-") && !feed && correct == null && about.patient().isEmpty();
@@ -132,31 +141,34 @@ final class SendCommand extends DeviceAction {
         aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());
     SendOptions options = feed ? chosen.asFeed() : sightIn(device, conversation).declareIn(chosen);
     if (!feed && correct == null && reply == null && about.patient().isEmpty()) {
-      conversation = new Printed(device, conversation).aboutTheKnownPatient(null, conversation);
+      ConversationId newest = conversation.id();
+      Optional<Condition> known =
+          device
+              .thread()
+              .call(core -> new Given(core).knownPatient(newest, Optional.empty()))
+              .get();
+      conversation = known.map(conversation::requiring).orElse(conversation);
     }
     laterNumbers = new LaterNumbers(this, device, name, named);
     int status;
-    if (!text.equals("-")) {
-      Composition message =
-          new Composition(text, urgent, reply, correct, file, mentions, about.patient());
-      List<Conversation> parts = ConversationFinder.partsNamed(device, name, named);
-      Long cited = correct != null ? correct : reply;
-      if (cited != null && !thisPart && !isRepeat(device)) {
-        laterNumbers.refuseIfEither(
-            cited, it -> correct == null || it.author().equals(device.user()));
-      }
-      LaterWords laterWords = file == null ? null : new LaterWords(device, patience, () -> true);
+    if (lines == null) {
+      Optional<Path> path = Optional.ofNullable(file);
+      Deed say =
+          Messages.say(
+              Content.of(text).mentioning(mentions), about.patient(), urgent, reply, correct, path);
+      Request request = Messages.request(partCited(device, named), say, options, conversation);
+      FileSource source =
+          path.map(it -> requests.fileAt(it, CompletableFuture.completedFuture(null)))
+              .orElse(FileSource.NONE);
       status =
-          reportWithin(
-              patience, message.send(this, device, parts, conversation, options, came, laterWords));
+          reportWithin(patience, requests.submit(request, Objects.requireNonNull(place), source));
     } else {
       // The input may go on for hours, and nobody should write into the void for that long.
       tellCautionsEarly(conversation);
-      Lines lines = new Lines(System.in, Limits.TEXT_BYTES);
       status =
           strict
               ? sendInTurn(device, conversation, lines, options)
-              : sendAll(conversation, lines, options);
+              : sendAll(device, conversation, lines, options);
     }
     if (status == Exit.PENDING) {
       tellPending();
@@ -174,6 +186,21 @@ final class SendCommand extends DeviceAction {
       }
     }
     return conclude(conversation, status);
+  }
+
+  /** The one in which the index of a reply or a correction counts. */
+  private ConversationId partCited(Device device, Conversation named)
+      throws InterruptedException, ExecutionException {
+    Long cited = correct != null ? correct : reply;
+    if (cited == null || isRepeat(device)) {
+      return named.id();
+    }
+    if (!thisPart) {
+      Objects.requireNonNull(laterNumbers)
+          .refuseIfEither(cited, it -> correct == null || it.author().equals(device.user()));
+    }
+    return Messages.at(this, ConversationFinder.partsNamed(device, name, named), cited)
+        .conversation();
   }
 
   /** What was not printed here may have been read on another device, or in an earlier sign-in. */
@@ -276,17 +303,25 @@ final class SendCommand extends DeviceAction {
     return id == null ? options : options.withId(SendId.parse(id));
   }
 
-  private Content lineOf(String line) {
-    return urgent ? Content.of(line).asUrgent() : Content.of(line);
+  private Send send(Device device, InputLines.Line line, Conversation to, SendOptions options) {
+    Content text = Content.of(Objects.requireNonNull(line.text()));
+    Content words = urgent ? text.asUrgent() : text;
+    if (line.place() == null) {
+      return words.sendTo(to, options);
+    }
+    Deed say = Messages.say(words, Optional.empty(), urgent, null, null, Optional.empty());
+    return device
+        .requests()
+        .submit(Messages.request(to.id(), say, options, to), line.place(), FileSource.NONE);
   }
 
   /** Each strict line must directly follow the one before, so the first miss ends the input. */
-  private int sendInTurn(Device device, Conversation start, Lines lines, SendOptions first)
+  private int sendInTurn(Device device, Conversation start, InputLines lines, SendOptions first)
       throws IOException, InterruptedException {
     Conversation conversation = start;
     SendOptions options = first;
-    for (String line = lines.next(); line != null; line = lines.next()) {
-      int status = reportWithin(patience, lineOf(line).sendTo(conversation, options));
+    for (var line = lines.next(); line.text() != null; line = lines.next()) {
+      int status = reportWithin(patience, send(device, line, conversation, options));
       if (status != Exit.DONE) {
         tell("Any further lines were not sent.");
         return status;
@@ -300,7 +335,8 @@ final class SendCommand extends DeviceAction {
   /**
    * One thread reads and sends while this one reports, so a slow feed hears of each line at once.
    */
-  private int sendAll(Conversation conversation, Lines lines, SendOptions options)
+  private int sendAll(
+      Device device, Conversation conversation, InputLines lines, SendOptions options)
       throws InterruptedException, ExecutionException {
     BlockingQueue<InFlight> window = new LinkedBlockingQueue<>();
     Semaphore room = new Semaphore(WINDOW);
@@ -308,10 +344,10 @@ final class SendCommand extends DeviceAction {
         new FutureTask<>(
             () -> {
               try {
-                for (String line = lines.next(); line != null; line = lines.next()) {
+                for (var line = lines.next(); line.text() != null; line = lines.next()) {
                   room.acquire();
                   window.put(
-                      new InFlight(lineOf(line).sendTo(conversation, options), System.nanoTime()));
+                      new InFlight(send(device, line, conversation, options), System.nanoTime()));
                 }
                 return true;
               } finally {

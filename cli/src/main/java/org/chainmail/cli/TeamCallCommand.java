@@ -52,7 +52,7 @@ final class TeamCallCommand extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    SendId call = start(this, device, id, roles, Content.of(text), RequestTime.now());
+    SendId call = start(this, device, id, roles, Content.of(text), keepPlaces(device, roles));
     TeamCall last =
         watch(
             device,
@@ -74,37 +74,46 @@ final class TeamCallCommand extends DeviceAction {
     return last.isSettled() ? Exit.DONE : Exit.PENDING;
   }
 
+  /** For {@link #start}, so that nothing gets ahead while the roles are looked up. */
+  static List<SendId> keepPlaces(Device device, List<String> names) {
+    return names.stream().map(it -> device.requests().keepPlace(Strings.nullToEmpty(it))).toList();
+  }
+
   static SendId start(
       DeviceAction action,
       Device device,
       @Nullable String id,
       List<String> names,
       Content words,
-      RequestTime came)
+      List<SendId> places)
       throws InterruptedException, ExecutionException {
-    SendId call = Messages.idOf(id);
-    // A repeat must not fail for want of the relay, since the first may land.
-    if (!device.onCall().repeatTeamCall(call, names, words, came.age()).get()) {
-      action.awaitConnectionOr(device, "NOBODY was called.");
-      List<Duty> roles = rolesNamed(action, device, names);
-      device.onCall().callTeam(call, roles, words, came.age()).get();
+    try {
+      SendId call = Messages.idOf(id);
+      // A repeat must not fail for want of the relay, since the first may land.
+      if (!device.onCall().repeatTeamCall(call, names, words).get()) {
+        action.awaitConnectionOr(device, "NOBODY was called.");
+        List<Duty> roles = new ArrayList<>();
+        Map<UserId, SendId> byRole = new HashMap<>();
+        for (int i = 0; i < names.size(); i++) {
+          roles.add(roleNamed(action, device, Strings.nullToEmpty(names.get(i))));
+          byRole.putIfAbsent(roles.getLast().role(), places.get(i));
+        }
+        device.onCall().callTeam(call, roles, words, byRole).get();
+      }
+      return call;
+    } finally {
+      places.forEach(device.requests()::release);
     }
-    return call;
   }
 
-  private static List<Duty> rolesNamed(DeviceAction action, Device device, List<String> names)
+  private static Duty roleNamed(DeviceAction action, Device device, String name)
       throws InterruptedException, ExecutionException {
-    List<Duty> roles = new ArrayList<>();
-    for (String name : names) {
-      roles.add(
-          new ConversationFinder(action, device)
-              .roleNamed(Strings.nullToEmpty(name))
-              .orElseThrow(
-                  () ->
-                      new CommandFailure(
-                          "There is no on-call role '%s', so NOBODY was called.".formatted(name))));
-    }
-    return roles;
+    return action
+        .await(device.onCall().named(name))
+        .orElseThrow(
+            () ->
+                new CommandFailure(
+                    "There is no on-call role '%s', so NOBODY was called.".formatted(name)));
   }
 
   /** Gives each role's part whenever it changes, until none is awaited or the time is up. */

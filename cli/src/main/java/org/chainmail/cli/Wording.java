@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
@@ -34,7 +35,15 @@ final class Wording {
     };
   }
 
-  static JsonObject json(ConversationId conversation, SendId send, Outcome outcome) {
+  static boolean namedAStranger(Outcome outcome) {
+    return outcome.equals(new Outcome.Refused(Refusal.UNKNOWN_USER));
+  }
+
+  static JsonObject json(Send send, Outcome outcome) {
+    return json(send.conversationId().orElse(null), send.id(), outcome);
+  }
+
+  static JsonObject json(@Nullable ConversationId conversation, SendId send, Outcome outcome) {
     JsonObject line =
         new JsonObject()
             .put("outcome", null)

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A pipe's request that waits behind a file counts as of when it came. */
+/** A pipe's request that waits behind a file keeps its place, and what its author knew. */
 @Tag("release")
 class HeldUpIT extends SharedWard {
   private Path slowFile;
@@ -49,32 +50,48 @@ class HeldUpIT extends SharedWard {
   }
 
   @Test
-  void anOrderIsNotGivenAPatientWhoWasTaggedMeanwhile() throws Exception {
+  void anOrderIsNotGivenAPatientWhomAnotherCommandTagsMeanwhile() throws Exception {
     holdUp(request("send", "order", "'text':'give'"));
     ward.as("ada", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
+
+    assertThat(asRead("order").path("patient").asText()).isEqualTo("Ann");
+    assertThat(answerTo("slow").path("text").asText()).contains("could not be read in time");
+  }
+
+  @Test
+  void norOneWhomAColleagueTagsMeanwhile() throws Exception {
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
+    holdUp(
+        request("send", "order", "'text':'give'"),
+        request("send", "feed", "'text':'give','feed':true"));
+    ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
+    ward.read("ada", chat);
     release();
 
-    assertThat(answerTo("order").path("reason").asText()).isEqualTo("patient_changed");
+    assertThat(Stream.of("slow", "order", "feed").map(it -> answerTo(it).path("reason").asText()))
+        .containsOnly("patient_changed");
   }
 
   @Test
   void goingOffDutyDoesNotUndoAReturnThatWasMadeMeanwhile() throws Exception {
     holdUp(json("{'op':'on_duty','ref':'on'}"), offDuty("off"));
+    answerTo("off"); // It waits for no file.
     ward.as("ada", "duty", "--on").succeeds();
     release();
 
     assertThat(answerTo("on").path("event").asText()).isEqualTo("duty");
-    assertThat(answerTo("off").toString()).contains("Nothing was done");
+    assertThat(answerTo("off").path("event").asText()).isEqualTo("duty");
     assertThat(ward.as("ada", "duty").succeeds().out()).contains("not off duty");
   }
 
   @Test
   void aMuteDoesNotUndoAnUnmutingThatWasMadeMeanwhile() throws Exception {
     holdUp(json("{'op':'mute','ref':'mute','conversation':'%s'}", chat));
+    assertThat(answerTo("mute").path("event").asText()).isEqualTo("muted");
     ward.as("ada", "mute", chat, "--off").succeeds();
     release();
 
-    assertThat(answerTo("mute").toString()).contains("Nothing was done");
+    assertThat(outcomeOf("slow")).isEqualTo("saved");
     assertThat(ward.as("ada", "mute", "--json").succeeds().out()).doesNotContain(chat);
   }
 
@@ -98,9 +115,8 @@ class HeldUpIT extends SharedWard {
   void aTagDoesNotOverwriteOneThatWasMadeMeanwhile() throws Exception {
     holdUp(request("tag", "stale", "'patient':'Bob','patient_number':'H3'"));
     ward.as("ada", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
-    release();
 
-    assertThat(answerTo("stale").toString()).contains("Nothing was done");
+    assertThat(outcomeOf("stale")).isEqualTo("saved");
     long index =
         ward.as("ada", "send", chat, "give", "--json")
             .succeeds()
@@ -135,27 +151,60 @@ class HeldUpIT extends SharedWard {
   }
 
   @Test
-  void itIsMarkedIfItLandsAfterItsAuthorsLaterWords() throws Exception {
+  void itLandsBeforeItsAuthorsLaterWords() throws Exception {
     Path note = Files.writeString(slowFile.resolveSibling("note.txt"), "a note");
-    String file = "'text':'give','file':'%s'".formatted(note);
+    String file = "'file':'%s'".formatted(note);
     holdUp(
-        request("send", "words", "'text':'give'"),
-        request("send", "file", file),
-        request("send", "feed", "'text':'give','feed':true"),
-        request("send", "both", file + ",'feed':true"));
-    long stop =
-        ward.as("ada", "send", chat, "STOP", "--json")
-            .succeeds()
-            .lines()
-            .getFirst()
-            .get("index")
-            .asLong();
-    pipe.input(List.of(request("send", "after", "'text':'and note it'")));
+        request("send", "words", "'text':'words'"),
+        request("send", "file", "'text':'file'," + file),
+        request("send", "feed", "'text':'feed','feed':true"),
+        request("send", "both", "'text':'both','feed':true," + file));
+    ward.as("ada", "send", chat, "STOP").succeeds();
+
+    assertThat(ward.read("ben", chat))
+        .filteredOn(it -> it.has("body"))
+        .noneMatch(it -> it.has("overtaken_by"))
+        .map(it -> it.get("body").asText())
+        .containsExactly("words", "file", "feed", "both", "STOP");
+  }
+
+  @Test
+  void whatAKilledPipeHadBehindItsFileDoesNotGetAheadOfTheRepeat() throws Exception {
+    String first = "'text':'first','id':'%s','file':'%s'".formatted("1a".repeat(16), slowFile);
+    List<String> both =
+        List.of(
+            request("send", "first", first),
+            request("send", "second", "'text':'second','id':'%s'".formatted("2b".repeat(16))));
+    pipe.input(both);
+    await().atMost(Typed.PATIENCE).until(() -> outbox().contains("second"));
+    pipe.kill();
+    await().atMost(Typed.PATIENCE).until(() -> !outbox().contains("second"));
+    Files.delete(slowFile);
+    Files.writeString(slowFile, "a chart");
+    pipe = ward.as("ada", "pipe").input(both);
+
+    assertThat(asRead("first").get("index").asLong())
+        .isLessThan(asRead("second").get("index").asLong());
+    assertThat(ward.as("ada", "outbox", chat).succeeds().err()).doesNotContain("NOT SENT");
+  }
+
+  @Test
+  void whatIsCancelledWhileItWaitsNeverLands() throws Exception {
+    holdUp(request("send", "order", "'text':'give'"));
+    Typed outbox = ward.as("ada", "outbox", chat, "--cancel").exitsWith(Exit.REFUSED);
     release();
 
-    assertThat(Stream.of("words", "file", "feed", "both"))
-        .allSatisfy(it -> assertThat(asRead(it).path("overtaken_by").asLong()).isEqualTo(stop));
-    assertThat(asRead("after").has("overtaken_by")).isFalse();
+    assertThat(outbox.out()).contains("give").doesNotContainIgnoringCase("pending");
+    assertThat(outbox.err()).contains("NOT SENT");
+    assertThat(answerTo("order").path("reason").asText()).isEqualTo("cancelled");
+    assertThat(answerTo("slow").path("event").asText()).isEqualTo("error");
+    assertThat(Ward.texts(ward.read("ben", chat))).isEmpty();
+  }
+
+  private String outbox() {
+    Typed outbox = ward.as("ada", "outbox", chat, "--wait=1");
+    outbox.exitStatus();
+    return outbox.out();
   }
 
   @Test
@@ -178,55 +227,62 @@ class HeldUpIT extends SharedWard {
         request("withdraw", "stale", "'index':" + one),
         request("withdraw", "first", "'index':" + two),
         request("send", "second", "'text':'5','correct':" + two));
-    ward.as("ada", "send", chat, "1000", "--correct=" + one).succeeds();
-    release();
+    JsonNode later =
+        ward.as("ada", "send", chat, "1000", "--correct=" + one, "--json").succeeds().line();
 
-    assertThat(answerTo("stale").path("reason").asText()).isEqualTo("corrected_since");
-    assertThat(Stream.of("first", "second").map(this::outcomeOf)).containsOnly("saved");
+    assertThat(Stream.of("stale", "first", "second").map(this::outcomeOf)).containsOnly("saved");
+    assertThat(ward.read("ben", chat))
+        .filteredOn(it -> Set.of(one, two).contains(it.path("index").asLong()))
+        .map(it -> it.path("corrected_by").asLong())
+        .containsExactly(later.get("index").asLong(), answerTo("second").get("index").asLong());
   }
 
   @Test
-  void aStrictSendIsRefusedAfterItsAuthorsLaterWords() throws Exception {
+  void aFileHoldsUpNoOtherConversation() throws Exception {
     String elsewhere = ward.create("ada", "Bed 5", "ben");
-    String quiet = ward.create("ada", "Bed 6", "ben");
-    String order = "{'op':'send','ref':'%s','conversation':'%s','text':'give','strict':true}";
-    holdUp(json(order, "stopped", elsewhere), json(order, "alone", quiet));
+    holdUp(
+        json(
+            "{'op':'send','ref':'order','conversation':'%s','text':'give','strict':true}",
+            elsewhere));
+    assertThat(outcomeOf("order")).isEqualTo("saved");
     ward.as("ada", "send", elsewhere, "STOP").succeeds();
     release();
 
-    assertThat(answerTo("stopped").path("reason").asText()).isEqualTo("position_taken");
-    assertThat(outcomeOf("alone")).isEqualTo("saved");
-    assertThat(Ward.texts(ward.read("ben", elsewhere))).containsExactly("STOP");
+    assertThat(outcomeOf("slow")).isEqualTo("saved");
+    assertThat(Ward.texts(ward.read("ben", elsewhere))).containsExactly("give", "STOP");
   }
 
   @Test
   void aChangeOfMembersUndoesNoLaterOne() throws Exception {
     ward.as("ada", "add", chat, "ben", "--admin").succeeds();
     ward.as("ada", "add", chat, "cy").succeeds();
+    ward.read("ben", chat);
     holdUp(
         request("members", "promote", "'add':['cy'],'admin':true"),
         request("members", "seat", "'add':['dan']"),
         request("members", "unseat", "'remove':['eve']"));
-    ward.as("ada", "remove", chat, "cy").succeeds();
-    ward.read("ben", chat);
+    ward.as("ben", "remove", chat, "cy").succeeds();
     ward.as("ben", "add", chat, "dan", "eve").succeeds();
     ward.as("ben", "remove", chat, "dan").succeeds();
     release();
 
     assertThat(Stream.of("promote", "seat", "unseat"))
-        .allSatisfy(it -> assertThat(answerTo(it).toString()).contains("Nothing was done"));
+        .allSatisfy(
+            it -> assertThat(answerTo(it).path("reason").asText()).isEqualTo("changed_since"));
     assertThat(members()).containsExactlyInAnyOrder("ada", "ben", "eve");
   }
 
-  @Test
-  void aRemovalIsNotRefusedForTheAdditionBesideIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ada", "ben"})
+  void aRemovalIsSavedAndTheAdditionBesideItUndoesNoLaterRemoval(String remover) throws Exception {
     ward.as("ada", "add", chat, "cy", "dan").succeeds();
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
     holdUp(request("members", "swap", "'remove':['cy'],'add':['dan']"));
-    ward.as("ada", "remove", chat, "dan").succeeds();
+    ward.as(remover, "remove", chat, "dan").succeeds();
     release();
 
     assertThat(outcomeOf("swap")).isEqualTo("saved");
-    assertThat(members()).doesNotContain("cy");
+    assertThat(members()).containsExactlyInAnyOrder("ada", "ben");
   }
 
   @Test
@@ -264,23 +320,24 @@ class HeldUpIT extends SharedWard {
     pipe.input(List.of(json(send, "first", field, name)));
     String theirs = answerTo("first").get("conversation").asText();
     warn(reader, theirs);
-    holdUp(json(send, "informed", field, name));
+    holdUpIn(theirs, json(send, "informed", field, name));
     release();
     assertThat(asRead("informed", reader).path("crossed").asBoolean()).isFalse();
 
-    holdUp(json(send, "order", field, name));
+    holdUpIn(theirs, json(send, "order", field, name));
     warn(reader, theirs);
     release();
     assertThat(asRead("order", reader).path("crossed").asBoolean()).isTrue();
   }
 
   @Test
-  void itCrossesAChatThatBeganMeanwhile() throws Exception {
-    holdUp(json("{'op':'send','ref':'order','user':'eve','text':'give'}"));
-    Typed eve =
-        ward.as("eve", "pipe").input(List.of(json("{'op':'send','user':'ada','text':'allergic'}")));
-    ward.read("ada", eve.succeeds().line().get("conversation").asText());
-    release();
+  void itCrossesAChatThatItsDeviceHadYetToHearOf() throws Exception {
+    pipe.succeeds();
+    ward.as("eve", "pipe")
+        .input(List.of(json("{'op':'send','user':'ada','text':'allergic'}")))
+        .succeeds();
+    pipe = ward.as("ada", "pipe");
+    pipe.input(List.of(json("{'op':'send','ref':'order','user':'eve','text':'give'}")));
 
     assertThat(asRead("order", "eve").path("crossed").asBoolean()).isTrue();
   }
@@ -322,7 +379,7 @@ class HeldUpIT extends SharedWard {
     ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
     release();
 
-    assertThat(answerTo("stale").toString()).contains("Nothing was done");
+    assertThat(answerTo("stale").path("reason").asText()).isEqualTo("changed_since");
   }
 
   @Test
@@ -334,29 +391,55 @@ class HeldUpIT extends SharedWard {
     release();
 
     assertThat(asRead("stop").has("overtaken_by")).isFalse();
+    assertThat(Ward.texts(ward.read("ben", answerTo("stop").get("conversation").asText())))
+        .containsExactly("[urgent] give", "STOP");
   }
 
   @Test
-  void aTeamCallIsMarkedIfItLandsAfterItsAuthorsLaterWords() throws Exception {
+  void aTeamCallLandsBeforeItsAuthorsLaterWords() throws Exception {
     ward.onCluster("authority", "role", "Renal", "--people=ben").succeeds();
     JsonNode hello = ward.as("ada", "send", "Renal", "hello", "--json").succeeds().line();
     String call = hello.get("conversation").asText();
-    holdUp(json("{'op':'team_call','ref':'call','roles':['Renal'],'text':'give'}"));
-    JsonNode stop = ward.as("ada", "send", call, "STOP", "--json").succeeds().line();
-    release();
+    holdUpIn(call, json("{'op':'team_call','ref':'call','roles':['Renal'],'text':'give'}"));
+    ward.as("ada", "send", call, "STOP").succeeds();
 
-    await()
-        .atMost(Typed.PATIENCE)
-        .until(
-            () ->
-                pipe.lines().stream()
-                    .anyMatch(it -> it.path("event").asText().equals("team_called")));
-    assertThat(ward.read("ben", call))
-        .filteredOn(it -> it.path("body").asText().equals("give"))
-        .singleElement()
-        .satisfies(
-            it ->
-                assertThat(it.path("overtaken_by").asLong()).isEqualTo(stop.get("index").asLong()));
+    assertThat(Ward.texts(ward.read("ben", call)))
+        .containsExactly("hello", "[urgent] give", "STOP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderIsNotGivenThePatientWhomAFailedTagOfARoleWasToReplace(boolean usedId) {
+    String role = usedId ? "Liver" : "Lungs";
+    ward.onCluster("authority", "role", role, "--people=ben").succeeds();
+    String id = "'id':'%s'".formatted((usedId ? "3c" : "4d").repeat(16));
+    String form = "{'op':'%s','ref':'%s','role':'" + role + "',%s}";
+    pipe.input(
+        List.of(
+            json(form, "send", "hello", "'text':'hello'," + id),
+            json(form, "tag", "ann", "'patient':'Ann','patient_number':'H1'")));
+    assertThat(outcomeOf("ann")).isEqualTo("saved");
+    String bob = usedId ? "'patient_number':'H2'," + id : "'patient_number':''";
+    pipe.input(
+        List.of(
+            json(form, "tag", "bob", "'patient':'Bob'," + bob),
+            json(form, "send", "order", "'text':'give'")));
+    assertThat(answerTo("bob").path("event").asText()).isEqualTo("error");
+    pipe.input(List.of(json(form, "send", "late", "'text':'give'")));
+
+    assertThat(Stream.of("order", "late").map(it -> answerTo(it).path("reason").asText()))
+        .containsOnly("patient_changed");
+  }
+
+  @Test
+  void aTagReplacesOneThatWasMadeWhileItsDeviceWasOff() {
+    ward.as("ada", "add", chat, "ben", "--admin").succeeds();
+    pipe.succeeds();
+    ward.as("ben", "tag", chat, "--patient=Zed", "--patient-number=H2").succeeds();
+    pipe = ward.as("ada", "pipe");
+    pipe.input(List.of(request("tag", "bob", "'patient':'Bob','patient_number':'H3'")));
+
+    assertThat(outcomeOf("bob")).isEqualTo("saved");
   }
 
   private static void warn(String author, String conversation) {
@@ -372,7 +455,14 @@ class HeldUpIT extends SharedWard {
 
   /** The pause makes what follows later by more than dates can differ by chance. */
   private void holdUp(String... requests) throws InterruptedException {
-    String slow = request("send", "slow", "'text':'chart','file':'%s'".formatted(slowFile));
+    holdUpIn(chat, requests);
+  }
+
+  private void holdUpIn(String conversation, String... requests) throws InterruptedException {
+    String slow =
+        json(
+            "{'op':'send','ref':'slow','conversation':'%s','text':'chart','file':'%s'}",
+            conversation, slowFile.toString());
     pipe.input(Stream.concat(Stream.of(slow), Stream.of(requests)).toList());
     Thread.sleep(3000);
   }

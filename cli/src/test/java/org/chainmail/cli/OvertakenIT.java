@@ -5,27 +5,45 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A team call that waits to look a role up counts as of when it was given. */
+/** A command that waits to look a name up keeps its place. */
 @Tag("release")
 class OvertakenIT extends SharedWard {
-  @Test
-  void itIsMarkedIfALaterCommandGetsAhead() throws Exception {
+  @BeforeAll
+  static void enroll() {
     ward.enroll("ada", "ben");
-    ward.onCluster("authority", "role", "Airway", "--people=ben").succeeds();
-    JsonNode hello = ward.as("ada", "send", "Airway", "hello", "--json").succeeds().line();
-    String chat = hello.get("conversation").asText();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"teamcall", "send", "line", "title"})
+  void noLaterCommandGetsAheadInAStall(String how) throws Exception {
+    String name = "Airway " + how;
+    String chat;
+    if (how.equals("title")) {
+      chat = ward.create("ada", name, "ben");
+      ward.as("ada", "send", chat, "hello").succeeds();
+    } else {
+      ward.onCluster("authority", "role", name, "--people=ben").succeeds();
+      JsonNode hello = ward.as("ada", "send", name, "hello", "--json").succeeds().line();
+      chat = hello.get("conversation").asText();
+    }
     List<String> nodes =
         ward.status().get("nodes").valueStream().map(it -> it.get("pid").asText()).toList();
 
     signal("-STOP", nodes);
     try {
-      var _ = ward.as("ada", "teamcall", "GIVE by call", "Airway");
+      var _ =
+          switch (how) {
+            case "teamcall" -> ward.as("ada", "teamcall", "GIVE", name, "--wait=90");
+            case "line" -> ward.as("ada", "send", name, "-", "--wait=90").input(List.of("GIVE"));
+            default -> ward.as("ada", "send", name, "GIVE", "--urgent", "--wait=90");
+          };
       // A command that starts later, opens the device and ends shows that it has had the time.
       ward.as("ada", "outbox", chat, "--wait=1").exitStatus();
-      Thread.sleep(3000);
       ward.as("ada", "send", chat, "STOP", "--wait=1", "--expiry=600").exitsWith(Exit.PENDING);
     } finally {
       signal("-CONT", nodes);
@@ -36,9 +54,8 @@ class OvertakenIT extends SharedWard {
             .atMost(Typed.PATIENCE)
             .pollInSameThread()
             .until(() -> readAll(chat), it -> it.size() == 3);
-    assertThat(read.get(1).path("body").asText()).isEqualTo("STOP");
-    long stop = read.get(1).get("index").asLong();
-    assertThat(read.get(2).path("overtaken_by").asLong()).as("%s", read.get(2)).isEqualTo(stop);
+    ward.killCommands();
+    assertThat(read).map(it -> it.path("body").asText()).containsExactly("hello", "GIVE", "STOP");
   }
 
   private static List<JsonNode> readAll(String chat) {

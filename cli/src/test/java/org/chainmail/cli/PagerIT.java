@@ -223,13 +223,10 @@ class PagerIT {
                 "{'op':'duty','user':'nurse'}",
                 "{'op':'withdraw',%s,'index':1}".formatted(chat),
                 "{'op':'tag',%s,'patient':'Jo','patient_number':'9'}".formatted(chat)))
+        .contains("\"stage\"")
         .containsSubsequence(
-            "\"stage\"",
-            "\"muted\":true",
-            "\"cover\":\"nurse\"",
-            "\"off_until\":null",
-            "\"index\":2",
-            "\"index\":3")
+            "\"muted\":true", "\"cover\":\"nurse\"", "\"off_until\":null", "\"off_until\":null")
+        .containsSubsequence("\"index\":2", "\"index\":3")
         .doesNotContain("error");
   }
 

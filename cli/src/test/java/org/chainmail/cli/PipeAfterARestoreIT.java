@@ -30,6 +30,13 @@ class PipeAfterARestoreIT {
       admitAndTellTheBot(ward, changed, "Ann", "H1");
       ward.as("ada", "tag", changed, "--patient=Zed", "--patient-number=H2").succeeds();
       Stream.of(slow, changed).forEach(it -> ward.as("ada", "send", it, "unread").succeeds());
+      String upToDate = ward.create("ada", "Bed 3", "bot");
+      String longAgo = admitAndTellTheBot(ward, upToDate, "Ann", "H1");
+      admitAndTellTheBot(ward, upToDate, "Bob", "H3");
+      String same = ward.create("ada", "Bed 4", "bot");
+      ward.as("ada", "send", same, "bed ready").succeeds();
+      admitAndTellTheBot(ward, same, "Ann", "H1");
+      ward.as("ada", "send", same, "unread").succeeds();
       NODES.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.onCluster("down").succeeds();
       for (String node : NODES) {
@@ -39,7 +46,7 @@ class PipeAfterARestoreIT {
       }
       ward.up();
       ward.onCluster("cluster", "resume").succeeds();
-      for (String each : List.of(slow, changed)) {
+      for (String each : List.of(slow, changed, upToDate, same)) {
         ward.as("ada", "send", each, "pulse", "--feed").succeeds();
         await()
             .atMost(Typed.PATIENCE)
@@ -48,6 +55,9 @@ class PipeAfterARestoreIT {
 
       assertThat(send(ward, slow, inAnnsTime).path("reason").asText()).isEqualTo("patient_changed");
       assertThat(send(ward, changed, "").path("reason").asText()).isEqualTo("patient_changed");
+      assertThat(send(ward, upToDate, longAgo).path("reason").asText())
+          .isEqualTo("patient_changed");
+      assertThat(send(ward, same, "").path("outcome").asText()).isEqualTo("saved");
     }
   }
 

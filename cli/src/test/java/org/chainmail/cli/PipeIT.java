@@ -81,7 +81,7 @@ class PipeIT extends SharedWard {
     try {
       pipe.input(
           List.of(
-              request("send", "file", "'text':'ECG','expiry':1,'file':'%s'".formatted(trace)),
+              request("send", "file", "'text':'ECG','expiry':2,'file':'%s'".formatted(trace)),
               request("send", "text", "'text':'give','expiry':1")));
       Thread.sleep(4000);
     } finally {

@@ -51,7 +51,8 @@ class PipeInAnOutageIT {
       Files.writeString(chart, "a chart");
 
       assertThat(answerTo("call", pipe).path("outcome").asText()).isEqualTo("saved");
-      assertThat(answerTo("order", pipe).path("text").asText()).contains("Nothing was sent");
+      assertThat(ward.as("ada", "outbox", dead, "--wait=1").exitsWith(Exit.PENDING).out())
+          .containsSubsequence("order", "STOP");
     }
   }
 

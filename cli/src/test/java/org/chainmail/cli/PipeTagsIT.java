@@ -29,7 +29,7 @@ class PipeTagsIT {
       ward.as("ada", "tag", bed, "--patient=Zed", "--patient-number=H3", "--wait=120").succeeds();
       pipe.signal("-CONT");
 
-      assertThat(answerTo(pipe, "stale").toString()).contains("patient changed");
+      assertThat(answerTo(pipe, "stale").path("reason").asText()).isEqualTo("changed_since");
       assertThat(ask(pipe, "status", bed, "").path("title").asText()).contains("Zed");
     }
   }

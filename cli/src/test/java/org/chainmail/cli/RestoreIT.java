@@ -8,13 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Content;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.FileSource;
+import org.chainmail.device.queue.Request;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -233,18 +238,14 @@ class RestoreIT {
     try (Device dan = Device.open(ward.home("dan"))) {
       Conversation part = dan.conversation(ConversationId.parse(old));
       SendOptions options = SendOptions.DEFAULT.withStrict(true).withSeen(3000);
-      Composition order = new Composition("give heparin", false, null, null, null);
+      Deed order =
+          Messages.say(
+              Content.of("give heparin"), Optional.empty(), false, null, null, Optional.empty());
+      Request request = Messages.request(part.id(), order, options, part);
 
       assertThat(
-              order
-                  .send(
-                      null,
-                      dan,
-                      List.of(part),
-                      part,
-                      options,
-                      RequestTime.now(),
-                      new LaterWords(dan, Typed.PATIENCE, () -> true))
+              dan.requests()
+                  .submit(request, dan.requests().keepPlace(old), FileSource.NONE)
                   .await(Typed.PATIENCE))
           .as("a strict send that has seen nothing of the successor")
           .isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));

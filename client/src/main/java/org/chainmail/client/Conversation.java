@@ -101,6 +101,11 @@ public final class Conversation
         thread, id, Stream.concat(required.stream(), Stream.of(condition)).toList());
   }
 
+  /** What it {@linkplain #requiring requires}. */
+  public List<Condition> conditions() {
+    return required;
+  }
+
   /** Another part of its history, which {@linkplain #requiring requires} the same. */
   public Conversation part(ConversationId other) {
     return new Conversation(thread, other, required);

@@ -193,6 +193,10 @@ public final class Device implements AutoCloseable {
             core.chatWith(colleague, result.from(id -> conversation(id).requiring(alone))));
   }
 
+  public Requests requests() {
+    return new Requests(thread);
+  }
+
   /** The SHA-256 of a file that this device has uploaded, without a photo's metadata. */
   public CompletableFuture<Optional<Hash>> digestOf(Attachment file) {
     return thread.call(core -> core.digestOf(file));

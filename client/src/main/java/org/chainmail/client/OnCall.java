@@ -1,6 +1,5 @@
 package org.chainmail.client;
 
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +32,10 @@ public final class OnCall {
   /** The roles whose names hold every word, and who holds each. */
   public CompletableFuture<List<Duty>> search(String text, int limit) {
     return thread.ask((core, result) -> core.roles().search(text, limit, result));
+  }
+
+  public CompletableFuture<Optional<Duty>> named(String name) {
+    return thread.ask((core, result) -> core.roles().named(name, result));
   }
 
   /**
@@ -86,16 +89,15 @@ public final class OnCall {
 
   /** Sends one urgent message to each role. A repeat under the same id calls nobody twice. */
   public CompletableFuture<Void> callTeam(SendId id, List<Duty> roles, Content words) {
-    return callTeam(id, roles, words, Duration.ZERO);
+    return callTeam(id, roles, words, Map.of());
   }
 
-  /** The same for a call that was asked for that long ago. Its date and life count from then. */
+  /** The same, in the {@linkplain Requests#keepPlace places} that were kept for the roles. */
   public CompletableFuture<Void> callTeam(
-      SendId id, List<Duty> roles, Content words, Duration age) {
-    long askedNanos = System.nanoTime() - age.toNanos();
+      SendId id, List<Duty> roles, Content words, Map<UserId, SendId> places) {
     Map<UserId, String> called = new LinkedHashMap<>();
     roles.forEach(it -> called.put(it.role(), it.name()));
-    return thread.perform(core -> core.teamCalls().start(id, called, words, since(askedNanos)));
+    return thread.perform(core -> core.teamCalls().start(id, called, words, places));
   }
 
   /**
@@ -103,30 +105,19 @@ public final class OnCall {
    * names.
    */
   public CompletableFuture<Boolean> repeatTeamCall(SendId id, List<String> names, Content words) {
-    return repeatTeamCall(id, names, words, Duration.ZERO);
-  }
-
-  public CompletableFuture<Boolean> repeatTeamCall(
-      SendId id, List<String> names, Content words, Duration age) {
-    long askedNanos = System.nanoTime() - age.toNanos();
     Set<String> named = new HashSet<>(names);
     return thread.call(
         core -> {
-          Duration waited = since(askedNanos);
           Map<UserId, String> called = new LinkedHashMap<>();
           core.teamCalls()
               .find(id)
               .ifPresent(call -> call.legs().forEach(it -> called.put(it.role(), it.name())));
           boolean isRepeat = !called.isEmpty() && named.equals(new HashSet<>(called.values()));
           if (isRepeat) {
-            core.teamCalls().start(id, called, words, waited);
+            core.teamCalls().start(id, called, words);
           }
           return isRepeat;
         });
-  }
-
-  private static Duration since(long nanos) {
-    return Duration.ofNanos(System.nanoTime() - nanos);
   }
 
   /** Who is coming, for one of the last ten team calls that this device made. */

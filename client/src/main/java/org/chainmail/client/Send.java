@@ -2,6 +2,7 @@ package org.chainmail.client;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,8 @@ public final class Send {
   private final CompletableFuture<Outcome> settled;
   private final AtomicInteger signatures = new AtomicInteger();
   private volatile @Nullable ConversationId conversation;
+  private volatile boolean isRequest;
+  private volatile @Nullable ChainmailException failure;
 
   Send(
       CoreThread thread,
@@ -48,6 +51,13 @@ public final class Send {
         });
   }
 
+  /** For a request, whose conversation may be known only at its turn. */
+  static Send ofRequest(CoreThread thread, SendId id, Command<DeviceCore> command) {
+    Send send = new Send(thread, id, null, command);
+    send.isRequest = true;
+    return send;
+  }
+
   /** For a founding, whose conversation has no id until it is queued. */
   static CompletableFuture<Send> whenQueued(CoreThread thread, Command<DeviceCore> command) {
     return whenQueued(thread, SendId.random(), command);
@@ -65,6 +75,11 @@ public final class Send {
 
   public Conversation conversation() {
     return new Conversation(thread, Objects.requireNonNull(conversation));
+  }
+
+  /** Empty while a request waits for its role's or colleague's conversation to be found. */
+  public Optional<ConversationId> conversationId() {
+    return Optional.ofNullable(conversation);
   }
 
   /** Completes once the send is on the device's disk, where it outlives the process. */
@@ -91,6 +106,10 @@ public final class Send {
       queued().get();
       return Patience.finishes(settled(), patience) ? settled().get() : Outcome.PENDING;
     } catch (ExecutionException e) {
+      ChainmailException why = failure;
+      if (isRequest && why != null) {
+        throw why;
+      }
       if (queued().isCompletedExceptionally()) {
         String cause = Objects.requireNonNullElse(e.getCause(), e).getMessage();
         throw new ChainmailException("the send could not be queued: " + cause, e);
@@ -101,13 +120,24 @@ public final class Send {
 
   /** Stops trying. The chain decides, so the outcome may still be saved. */
   public void cancel() {
-    conversation().cancel(id());
+    thread.tell(
+        core -> {
+          if (!core.requests().cancel(id)) {
+            conversationId().ifPresent(it -> core.conversation(it).cancel(id));
+          }
+        });
   }
 
   private final class Watcher implements SendWatcher {
     @Override
     public void onQueued(ConversationId in) {
       conversation = in;
+      thread.complete(queued, null);
+    }
+
+    @Override
+    public void onWaiting(Optional<ConversationId> in) {
+      conversation = in.orElse(null);
       thread.complete(queued, null);
     }
 
@@ -123,6 +153,7 @@ public final class Send {
 
     @Override
     public void onFailed(ChainmailException why) {
+      failure = why;
       thread.fail(queued, why);
       thread.fail(settled, why);
     }

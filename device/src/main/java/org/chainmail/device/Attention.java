@@ -93,16 +93,6 @@ public final class Attention {
         .map(it -> absence(it, List.of()));
   }
 
-  /** Of the newest record that this device has, or 0. Serials are the authority's times. */
-  public long dutySerial() {
-    return stored(OFF_DUTY).map(OffDuty::decode).map(OffDuty::serial).orElse(0L);
-  }
-
-  /** As {@link #dutySerial}. */
-  public long mutesSerial() {
-    return stored(MUTES).map(Mutes::decode).map(Mutes::serial).orElse(0L);
-  }
-
   /** Until then, only urgent messages make a sound. A time of 0 ends that. */
   public void goOffDuty(long untilMillis, Optional<UserId> cover, Callback<Done> result) {
     GoOffDuty.Builder change =

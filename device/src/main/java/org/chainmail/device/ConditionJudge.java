@@ -17,10 +17,12 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.Partners;
 import org.chainmail.device.keys.Titles;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.sending.ConditionCheck;
 import org.chainmail.device.sending.ConditionCheck.Verdict;
 import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.UnclaimedChanges;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -54,6 +56,7 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
                   state.view().access().isMember(colleague)
                       && Partners.evenIfLocked(state).equals(Optional.of(colleague)));
       case Condition.NoRepeat _ -> isNoRepeat(send, state);
+      case Condition.UndoesNothingSince(Place place) -> Optional.of(!undoes(send.intent(), place));
       case Condition.SparesTheRest(Place cut, List<Place> along) ->
           parts.erasureLimits.get().isSafe(cut.part(), cut.index(), along);
       case Condition.NotYetPosted _ ->
@@ -87,6 +90,34 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
                       .filter(said -> said.isWithdrawn() || !said.patient().equals(patient))
                       .isEmpty());
     };
+  }
+
+  /** This device's own changes came earlier, since they share its queue. */
+  boolean undoes(Outgoing.Intent change, Place since) {
+    Hash own = parts.setup.signer().certificate().device().id();
+    return parts.wardParts.line(since.part()).stream()
+        .flatMap(
+            part ->
+                new ConversationHistory(part, parts)
+                    .rosterStepsAfter(part.equals(since.part()) ? since.index() : 0).stream())
+        .anyMatch(step -> !step.device().equals(own) && undoes(change, step));
+  }
+
+  private boolean undoes(Outgoing.Intent change, RosterStep step) {
+    if (!(change instanceof Outgoing.Change(Control.Members wanted)
+        && step.control() instanceof Control.Members made)) {
+      return change instanceof Outgoing.Retitle && step.control() instanceof Control.Rename;
+    }
+    for (Control.Seat seat : made.added()) {
+      // An admin must not put off their removal by seating themselves again and again.
+      boolean isWanted =
+          step.admitted().contains(seat.user()) || step.sender().equals(parts.user());
+      if ((isWanted && wanted.removed().contains(seat.user()))
+          || wanted.added().contains(new Control.Seat(seat.user(), !seat.admin()))) {
+        return true;
+      }
+    }
+    return wanted.added().stream().anyMatch(seat -> made.removed().contains(seat.user()));
   }
 
   private Optional<Boolean> isNoRepeat(Outgoing change, ConversationState state) {

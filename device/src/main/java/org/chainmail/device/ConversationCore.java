@@ -49,6 +49,10 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.Titles;
+import org.chainmail.device.queue.Address;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.Request;
+import org.chainmail.device.queue.Waiting;
 import org.chainmail.device.sending.Changes;
 import org.chainmail.device.sending.ComingTitles;
 import org.chainmail.device.sending.Repeats;
@@ -62,6 +66,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of one conversation, under the rules of {@link DeviceCore}. Sends and changes land
@@ -73,11 +78,16 @@ public final class ConversationCore {
   private final Steps steps;
   private final List<Condition> required;
 
+  /** For a request at its turn: how long it has waited in the {@link RequestQueue}. */
+  private final @Nullable Duration waited;
+
   ConversationCore(ConversationId id, DeviceParts parts) {
-    this(id, parts, List.of());
+    this(id, parts, List.of(), null);
   }
 
-  private ConversationCore(ConversationId id, DeviceParts parts, List<Condition> required) {
+  private ConversationCore(
+      ConversationId id, DeviceParts parts, List<Condition> required, @Nullable Duration waited) {
+    this.waited = waited;
     this.required = required;
     this.id = id;
     this.parts = parts;
@@ -95,13 +105,46 @@ public final class ConversationCore {
 
   public ConversationCore requiring(List<Condition> conditions) {
     return new ConversationCore(
-        id, parts, Stream.concat(required.stream(), conditions.stream()).distinct().toList());
+        id,
+        parts,
+        Stream.concat(required.stream(), conditions.stream()).distinct().toList(),
+        waited);
+  }
+
+  /** This handle neither sees nor waits for the requests in the queue, which came later. */
+  ConversationCore inTurnAfter(Duration wait) {
+    return new ConversationCore(id, parts, required, wait);
+  }
+
+  private Duration waited() {
+    return waited == null ? Duration.ZERO : waited;
+  }
+
+  /**
+   * False if it need not wait in the queue. One that has an age may have to wait for later words.
+   */
+  private boolean waitsItsTurn(Deed deed, SendOptions options, SendWatcher watcher) {
+    Address here = new Address.Part(id);
+    if (waited != null
+        || !(options.age().isPositive() || parts.queue.holdsUp(here))
+        || parts.store.outgoing(options.id().orElseThrow()) != null) {
+      return false;
+    }
+    Optional<ConversationId> seenIn = Optional.of(id).filter(_ -> options.seen().isPresent());
+    parts.queue.submit(new Request(here, deed, options, seenIn, required), watcher);
+    return true;
+  }
+
+  /** Those that a request which is given now comes after. */
+  private List<Outgoing> waiting() {
+    return waited != null ? List.of() : parts.queue.standIns(id);
   }
 
   /** Those of a send that is {@link #unsent}. */
   public List<Condition> conditionsOf(SendId send) {
     return Optional.ofNullable(parts.store.outgoing(send))
         .map(Outgoing::conditions)
+        .or(() -> parts.queue.find(send).map(Request::conditions))
         .orElse(List.of());
   }
 
@@ -171,11 +214,9 @@ public final class ConversationCore {
   }
 
   private SendId compose(Payload given, SendOptions options, SendWatcher watcher) {
-    Correcting correcting = new Correcting(this, parts, this::reading);
     Content draft = Content.draftIn(given).orElse(null);
     if (draft != null) {
-      return requiring(correcting.conditionsOf(draft, options))
-          .post(correcting.written(draft, List.of(), options.age()).toPayload(), options, watcher);
+      return correct(draft, withId(options), watcher);
     }
     if (options.skipped().contains(0)) {
       // A feed reads no title, and may name another patient in its text.
@@ -205,6 +246,23 @@ public final class ConversationCore {
         .orElseGet(() -> post(payload, options, watcher));
   }
 
+  private SendOptions withId(SendOptions options) {
+    return options.id().isPresent() ? options : options.withId(SendId.random(steps.secrets()));
+  }
+
+  /** Its place among the versions depends on all that was given before it. */
+  private SendId correct(Content draft, SendOptions options, SendWatcher watcher) {
+    if (waitsItsTurn(new Deed.Post(draft.toPayload()), options, watcher)) {
+      return options.id().orElseThrow();
+    }
+    ConversationCore inTurn = inTurnAfter(waited());
+    Correcting correcting = new Correcting(inTurn, parts, this::reading);
+    Content version = correcting.written(draft, List.of(), options.age().plus(waited()));
+    return inTurn
+        .requiring(correcting.conditionsOf(draft, options, waited()))
+        .post(version.toPayload(), options, watcher);
+  }
+
   private SendId post(Payload payload, SendOptions options, SendWatcher watcher) {
     boolean isRepeat = options.id().map(parts.store::outgoing).isPresent();
     if (Content.citationIn(payload).isPresent() && !isRepeat) {
@@ -231,11 +289,12 @@ public final class ConversationCore {
       repeat(send, post, options, watcher);
     } else {
       Boards.requireFit(post, conversation.state);
-      conversation
-          .outbox()
-          .enqueue(send, post, required, options.expiry().minus(options.age()), watcher);
-      if (options.age().isPositive()) {
-        backdate(send, options.age());
+      // A remark orders nothing.
+      if (Content.isRemark(payload)
+          || !waitsItsTurn(new Deed.Post(payload), options.withId(send), watcher)) {
+        Duration age = options.age().plus(waited());
+        conversation.outbox().enqueue(send, post, required, options.expiry().minus(age), watcher);
+        backdate(send, age);
       }
     }
     return send;
@@ -253,7 +312,7 @@ public final class ConversationCore {
    * A message that names no patient is read as being about its conversation's, so it must not land
    * under another than its author knew of.
    */
-  private Optional<Condition.About> aboutItsTitle(Payload payload, SendOptions options) {
+  Optional<Condition.About> aboutItsTitle(Payload payload, SendOptions options) {
     for (Condition given : required) {
       if (given instanceof Condition.About about) {
         return Optional.of(about);
@@ -285,8 +344,7 @@ public final class ConversationCore {
 
   /** A colleague's change of it counts only once the author has got that far. */
   private String titleAsSeen(SendOptions options) {
-    return new ComingTitles(parts.store)
-        .in(line())
+    return comingTitle()
         .or(
             () ->
                 options.seen().stream()
@@ -298,7 +356,23 @@ public final class ConversationCore {
 
   /** With any change that waits in the outbox. Empty if the device cannot read it. */
   public String titleAsMeant() {
-    return new ComingTitles(parts.store).in(line()).orElseGet(() -> newestState().view().title());
+    return comingTitle().orElseGet(() -> newestState().view().title());
+  }
+
+  private Optional<String> comingTitle() {
+    Optional<String> title = new ComingTitles(parts.store).in(line());
+    if (waited != null) {
+      return title;
+    }
+    for (Waiting change : parts.queue.waitingFor(id, Deed::retitles)) {
+      String before = title.orElseGet(() -> newestState().view().title());
+      if (change.request().deed() instanceof Deed.Retitle(String next)) {
+        title = Optional.of(next);
+      } else if (change.request().deed() instanceof Deed.Tag tag && !before.isEmpty()) {
+        title = Optional.of(Patient.retitled(before, tag.patient()));
+      }
+    }
+    return title;
   }
 
   /**
@@ -311,12 +385,13 @@ public final class ConversationCore {
       Content draft,
       Function<ConversationId, ConversationReading> readings,
       List<Content> alsoUnsent) {
-    return new Correcting(this, parts, readings).written(draft, alsoUnsent, Duration.ZERO);
+    return new Correcting(inTurnAfter(waited()), parts, readings)
+        .written(draft, alsoUnsent, Duration.ZERO);
   }
 
   /** For a send that has just been queued, though its author wrote it some time ago. */
   private void backdate(SendId id, Duration age) {
-    Outgoing send = parts.store.outgoing(id);
+    Outgoing send = age.isPositive() ? parts.store.outgoing(id) : null;
     if (send != null && send.isPending() && !send.exposed()) {
       parts.store.put(send.writtenEarlierBy(age));
     }
@@ -341,7 +416,8 @@ public final class ConversationCore {
         Seats.asMeant(
             new Control.Members(removed, added),
             newestState().view().access(),
-            parts.store.pending(id, Integer.MAX_VALUE),
+            Stream.concat(parts.store.pending(id, Integer.MAX_VALUE).stream(), waiting().stream())
+                .toList(),
             departed()),
         send,
         watcher);
@@ -386,6 +462,9 @@ public final class ConversationCore {
   /** Posts an entry that is no message. */
   public void change(Control control, SendId send, SendWatcher watcher) {
     Seats.requireValid(control);
+    if (waitsItsTurn(new Deed.Change(control), SendOptions.DEFAULT.withId(send), watcher)) {
+      return;
+    }
     if (!(control instanceof Control.Erase(long before))) {
       enqueue(new Outgoing.Change(control), send, watcher);
       return;
@@ -440,12 +519,14 @@ public final class ConversationCore {
     requiring(new Condition.Titled(title)).retitle(Patient.retitled(title, patient), send, watcher);
   }
 
-  private void retitle(String title, SendId send, SendWatcher watcher) {
+  void retitle(String title, SendId send, SendWatcher watcher) {
     NewConversation.requireTitle(title);
     Outgoing.Retitle retitle = new Outgoing.Retitle(title);
     Boards.requireFit(retitle, newestState());
-    enqueue(retitle, send, watcher);
-    new ComingTitles(parts.store).add(send);
+    if (!waitsItsTurn(new Deed.Retitle(title), SendOptions.DEFAULT.withId(send), watcher)) {
+      enqueue(retitle, send, watcher);
+      new ComingTitles(parts.store).add(send);
+    }
   }
 
   private void enqueue(Outgoing.Intent intent, SendId send, SendWatcher watcher) {
@@ -457,10 +538,12 @@ public final class ConversationCore {
                     it instanceof Condition.Titled
                         || it instanceof Condition.About
                         || it instanceof Condition.NoRepeat
+                        || it instanceof Condition.UndoesNothingSince
                         || it instanceof Condition.SparesTheRest)
             .toList();
     if (!isMisused(send, intent, watcher)) {
-      holding(send).outbox().enqueue(send, intent, binding, SendOptions.DEFAULT.expiry(), watcher);
+      Duration left = SendOptions.DEFAULT.expiry().minus(waited());
+      holding(send).outbox().enqueue(send, intent, binding, left, watcher);
     }
   }
 
@@ -474,7 +557,9 @@ public final class ConversationCore {
   }
 
   public void cancel(SendId send) {
-    holding(send).outbox().cancel(send);
+    if (!parts.queue.cancel(send)) {
+      holding(send).outbox().cancel(send);
+    }
   }
 
   /** This device's messages that are not known to be saved, oldest first. */
@@ -509,6 +594,7 @@ public final class ConversationCore {
       open.addAll(setbacks.apply(each));
       open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
     }
+    open.addAll(waiting());
     return open;
   }
 

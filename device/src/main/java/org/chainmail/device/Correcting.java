@@ -7,10 +7,8 @@ import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
-import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
@@ -37,8 +35,10 @@ record Correcting(
    * A draft replaces whichever version stands, but must not take on another patient, or undo a
    * withdrawal, that its device has yet to hear of. Nor may it replace one that was written while
    * it waited, as for its file.
+   *
+   * @param waited in the queue, since it was given with these options
    */
-  List<Condition> conditionsOf(Content draft, SendOptions options) {
+  List<Condition> conditionsOf(Content draft, SendOptions options, Duration waited) {
     Citation cited = draft.corrects().orElseThrow();
     ConversationId holder = holderOf(cited);
     Message version =
@@ -46,25 +46,13 @@ record Correcting(
             .tryBetween(cited.index(), cited.index())
             .flatMap(items -> Item.messagesIn(items).stream().filter(cited::matches).findAny())
             .orElse(null);
-    if (version == null || (draft.isWithdrawn() && options.age().isZero())) {
+    if (version == null || (draft.isWithdrawn() && options.age().plus(waited).isZero())) {
       return List.of();
     }
     Latest latest = readings.apply(holder).latest(version, queued());
-    if (options.age().isPositive()) {
-      Message standing = latest.standing();
-      if (!standing.hash().equals(version.hash()) && wasWrittenSince(standing, options)) {
-        return List.of(Condition.standing(version, List.of()));
-      }
-      long since = parts.steps.wallMillis() - options.age().toMillis() + Crossings.SLACK_MILLIS;
-      List<Unsent> waiting =
-          pending()
-              .filter(it -> Content.in(it.payload()).filter(latest.unsent()::contains).isPresent())
-              .toList();
-      List<SendId> earlier =
-          waiting.stream().filter(it -> it.writtenAtMillis() <= since).map(Unsent::id).toList();
-      if (earlier.size() < waiting.size()) {
-        return List.of(Condition.standing(standing, earlier));
-      }
+    Message standing = latest.standing();
+    if (!standing.hash().equals(version.hash()) && wasWrittenSince(standing, options, waited)) {
+      return List.of(Condition.standing(version, List.of()));
     }
     return Stream.concat(latest.standing().content().stream(), latest.unsent().stream())
         .reduce((_, later) -> later)
@@ -75,14 +63,23 @@ record Correcting(
         .toList();
   }
 
-  private boolean wasWrittenSince(Message version, SendOptions draft) {
+  /** This device can have got ahead of a draft only before that was given to it. */
+  private boolean wasWrittenSince(Message version, SendOptions draft, Duration waited) {
+    boolean isOwn =
+        version.sender().device().id().equals(parts.setup.signer().certificate().device().id());
+    Duration age = draft.age().plus(waited);
+    if ((isOwn ? draft.age() : age).isZero()) {
+      return false;
+    }
     long now = parts.clock.now().hospitalMillis();
-    long written = Math.min(version.atMillis(), version.arrivedAtMillis()) - Crossings.SLACK_MILLIS;
+    long written =
+        Math.min(version.atMillis(), version.arrivedAtMillis())
+            - (isOwn ? 0 : Crossings.SLACK_MILLIS);
     boolean isOfFastClock =
         written > now
             && version.conversation().equals(conversation.id())
             && version.index() <= draft.seen().orElse(-1);
-    return written > now - draft.age().toMillis() && !isOfFastClock;
+    return written > now - age.toMillis() && !isOfFastClock;
   }
 
   /**
@@ -146,11 +143,9 @@ record Correcting(
   }
 
   private List<Content> queued() {
-    return pending().flatMap(send -> Content.in(send.payload()).stream()).toList();
-  }
-
-  private Stream<Unsent> pending() {
     return conversation.unsent().stream()
-        .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping());
+        .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping())
+        .flatMap(send -> Content.in(send.payload()).stream())
+        .toList();
   }
 }

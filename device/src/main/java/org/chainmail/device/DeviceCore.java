@@ -1,11 +1,11 @@
 package org.chainmail.device;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.DeviceTime;
@@ -20,7 +20,6 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.OutgoingFile;
-import org.chainmail.client.content.Patient;
 import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Notices;
@@ -71,11 +70,9 @@ public final class DeviceCore {
   private static final String APPLICATION_NOTES = "app/";
 
   private final DeviceParts parts;
-  final WaitingCalls waitingCalls;
 
   public DeviceCore(Setup setup, Host host) {
-    parts = new DeviceParts(setup, host);
-    waitingCalls = new WaitingCalls(this, parts);
+    parts = new DeviceParts(this, setup, host);
   }
 
   /**
@@ -102,7 +99,7 @@ public final class DeviceCore {
    * First of all. It takes up what the store shows to be unfinished, and dials at {@link #resume}.
    */
   public void start() {
-    parts.start(waitingCalls::takeUp);
+    parts.start();
   }
 
   public void resume() {
@@ -135,6 +132,7 @@ public final class DeviceCore {
   /** The device ends, and closes its store, once this step has committed. */
   public void close() {
     parts.findings.save();
+    parts.queue.beforeClosing();
     parts.steps.firstAfterCommit(
         () -> {
           parts.steps.end(new ChainmailException("the device is closed"));
@@ -213,11 +211,6 @@ public final class DeviceCore {
 
   public DeviceTime time() {
     return parts.clock.now();
-  }
-
-  /** For one queue of requests, whose earlier sends never count as later. */
-  public LaterSends laterSends(Predicate<SendId> isEarlier) {
-    return new LaterSends(parts, isEarlier);
   }
 
   /** It holds no state, and may be kept from step to step. */
@@ -326,7 +319,9 @@ public final class DeviceCore {
             result.accept(id);
           } else {
             List<Control.Seat> seat = List.of(new Control.Seat(colleague, true));
+            // A request that waits for this chat may be holding up its queue.
             conversation(id)
+                .inTurnAfter(Duration.ZERO)
                 .changeMembers(
                     List.of(), seat, newSendId(), SendWatcher.untilSaved(otherwise, result));
           }
@@ -344,17 +339,14 @@ public final class DeviceCore {
   }
 
   public Optional<Outcome> outcome(SendId send) {
-    return Optional.ofNullable(parts.store.outgoing(send)).map(Outgoing::outcome);
+    return Optional.ofNullable(parts.store.outgoing(send))
+        .map(Outgoing::outcome)
+        .or(() -> parts.queue.find(send).map(_ -> Outcome.PENDING));
   }
 
   /** Empty if the id is unused, or its message has been dismissed or erased. */
   public Optional<Payload> sentUnder(SendId send) {
     return new Repeats(parts.store).sentUnder(send);
-  }
-
-  /** Empty unless the device holds a tag for that patient under the id. */
-  public Optional<String> titleReplacedBy(SendId tag, Optional<Patient> wanted) {
-    return new Repeats(parts.store).titleReplacedBy(tag, wanted);
   }
 
   /** For a caller that may repeat the send: the device notes what the file held. */
@@ -484,8 +476,8 @@ public final class DeviceCore {
     return new TeamCalls(this, parts);
   }
 
-  public WaitingCalls waitingCalls() {
-    return waitingCalls;
+  public RequestQueue requests() {
+    return parts.queue;
   }
 
   public Optional<byte[]> note(String name) {

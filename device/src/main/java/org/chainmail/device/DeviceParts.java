@@ -96,6 +96,7 @@ final class DeviceParts {
   final CallerRequests callerRequests;
   final BackgroundWork background;
   final WardParts wardParts;
+  final RequestQueue queue;
   final Attention attention = new Attention(this);
   final Unwoken unwoken = new Unwoken(this);
   final Supplier<ErasureLimits> erasureLimits = Suppliers.memoize(() -> new ErasureLimits(this));
@@ -103,13 +104,14 @@ final class DeviceParts {
   final Set<Place> prefetching = new HashSet<>(0);
   private final AuthorityQuestions authority;
 
-  DeviceParts(Setup setup, Host host) {
+  DeviceParts(DeviceCore device, Setup setup, Host host) {
     this.setup = setup;
     store = setup.store();
     Certificate self = setup.signer().certificate();
     Dispatcher events = new Dispatcher(this);
     TrustNews news = new TrustNews(this);
     steps = new Steps(host, store, events);
+    queue = new RequestQueue(device, this);
     listeners = new Listeners(steps, store);
     conversations = new ActiveConversations(store, this::services);
     nodes = new RelayNodes(self.subject(), setup.relays(), store);
@@ -252,7 +254,7 @@ final class DeviceParts {
                     () -> listeners.tell(DeviceListener::onPeopleChanged)));
   }
 
-  void start(Runnable takeUpCalls) {
+  void start() {
     succession.load();
     nodes.load();
     clock.load();
@@ -270,7 +272,7 @@ final class DeviceParts {
 
     NotedTitles.moveIntoSends(store);
     NotedTitles.bindToPatients(store, id -> conversations.get(id).state);
-    OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees, takeUpCalls);
+    OtherProcesses others = new OtherProcesses(steps, store, conversations, decrees, queue);
     others.adoptSendsLeft();
     if (CopiedStore.isBehind(store)) {
       readiness.whenCaughtUp(() -> CopiedStore.setBehind(false, store));

@@ -17,15 +17,15 @@ final class OtherProcesses {
   private final DeviceStore store;
   private final ActiveConversations conversations;
   private final KnownDecrees decrees;
-  private final Runnable takeUpCalls;
+  private final RequestQueue queue;
 
   OtherProcesses(
       Steps steps,
       DeviceStore store,
       ActiveConversations conversations,
       KnownDecrees decrees,
-      Runnable takeUpCalls) {
-    this.takeUpCalls = takeUpCalls;
+      RequestQueue queue) {
+    this.queue = queue;
     this.steps = steps;
     this.store = store;
     this.conversations = conversations;
@@ -37,7 +37,6 @@ final class OtherProcesses {
     if (copied) {
       CopiedStore.setBehind(true, store);
     }
-    takeUpCalls.run();
     for (ConversationId id : store.withPendingSends()) {
       Outbox outbox = conversations.review(id).outbox();
       outbox.adopt();
@@ -45,6 +44,7 @@ final class OtherProcesses {
         outbox.stopInherited();
       }
     }
+    queue.start(copied);
   }
 
   void watch() {
@@ -62,7 +62,7 @@ final class OtherProcesses {
     }
     changed.forEach(id -> conversations.review(id).state.onChangedElsewhere());
     store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
-    takeUpCalls.run();
+    queue.advance();
     steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
   }
 }

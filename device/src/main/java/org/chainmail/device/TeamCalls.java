@@ -2,7 +2,6 @@ package org.chainmail.device;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,12 +12,18 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.device.content.RecentMessages;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.queue.Address;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.FileSource;
+import org.chainmail.device.queue.Request;
 import org.chainmail.device.sending.Repeats;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -78,11 +83,12 @@ public final class TeamCalls {
    * only those that were not.
    */
   public void start(SendId id, Map<UserId, String> roles, Content words) {
-    start(id, roles, words, Duration.ZERO);
+    start(id, roles, words, Map.of());
   }
 
-  /** The same for a call that was asked for that long ago. Its date and life count from then. */
-  public void start(SendId id, Map<UserId, String> roles, Content words, Duration age) {
+  /** The same, in the {@linkplain RequestQueue#keepPlace places} that were kept for the roles. */
+  public void start(
+      SendId id, Map<UserId, String> roles, Content words, Map<UserId, SendId> places) {
     if (roles.isEmpty() || roles.size() > MOST_ROLES || words.text().isBlank()) {
       throw new MalformedException(
           "a team call needs some words, and 1 to " + MOST_ROLES + " roles");
@@ -91,7 +97,7 @@ public final class TeamCalls {
     Kept call =
         new Kept(
             id,
-            now() - age.toMillis(),
+            now(),
             roles.entrySet().stream()
                 .map(it -> new Callee(it.getKey(), it.getValue(), ""))
                 .toList());
@@ -103,9 +109,14 @@ public final class TeamCalls {
             .toList());
     for (Callee callee : call.callees) {
       SendId send = call.sendTo(callee.role);
-      if (parts.store.outgoing(send) == null && device.waitingCalls.find(send).isEmpty()) {
-        device.dismissNotice(WaitingCalls.noticeOf(send));
-        device.waitingCalls.add(send, id, callee.role, callee.name, payload, age);
+      if (device.outcome(send).isEmpty()) {
+        Request leg =
+            new Request(
+                new Address.Role(callee.name, Optional.of(callee.role)),
+                new Deed.Call(id, payload),
+                SendOptions.DEFAULT.withId(send));
+        Optional<SendId> place = Optional.ofNullable(places.get(callee.role));
+        parts.queue.submit(leg, place, FileSource.NONE, SendWatcher.NONE);
       }
     }
   }
@@ -117,10 +128,10 @@ public final class TeamCalls {
             .map(callee -> call.sendTo(callee.role))
             .flatMap(
                 send ->
-                    device
-                        .waitingCalls
+                    parts
+                        .queue
                         .find(send)
-                        .filter(it -> !it.words().equals(words))
+                        .filter(it -> !it.deed().equals(new Deed.Call(call.id, words)))
                         .map(_ -> Repeats.ID_USED)
                         .or(() -> new Repeats(parts.store).objectionTo(send, words))
                         .stream())
@@ -209,8 +220,8 @@ public final class TeamCalls {
           .map(_ -> "this device cannot tell whether it went");
     }
     return callee.failure.isEmpty()
-        ? Optional.of(WaitingCalls.TOO_LATE)
-            .filter(_ -> now() - call.atMillis > WaitingCalls.LIFE.toMillis())
+        ? Optional.of(UnsentRequests.TOO_LATE)
+            .filter(_ -> now() - call.atMillis > SendOptions.DEFAULT.expiry().toMillis())
         : Optional.of(callee.failure);
   }
 

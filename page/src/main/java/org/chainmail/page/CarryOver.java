@@ -61,7 +61,7 @@ final class CarryOver {
         .filter(notice -> notice.kind() == Notice.Kind.UNSENT)
         .forEach(notice -> notices.add(notice.text()));
     store.openSends().forEach(send -> asDoubtfulChange(send).ifPresent(notices::add));
-    notices.addAll(session.device().waitingCalls().asNotSent("this computer locked first"));
+    notices.addAll(session.device().requests().asNotSent("this computer locked first"));
     List<Draft> drafts = unfinished.drafts();
     List<WaitingMessage> messages = new ArrayList<>(unfinished.messages());
     store.openSends().forEach(send -> asWaiting(send).ifPresent(messages::add));

@@ -79,7 +79,7 @@ public final class PageService {
 
   /** For a user who signs out, in a step. What has left the device may land all the same. */
   public void cancelUnsent(StayStore store) {
-    session.device().waitingCalls().cancelAll();
+    session.device().requests().cancelAll();
     List.copyOf(unfinished.messages()).forEach(unfinished::remove);
     for (Outgoing send : List.copyOf(store.openSends())) {
       session.device().conversation(send.conversation()).cancel(send.id());

@@ -39,6 +39,9 @@ public sealed interface Condition {
   /** For a change whose id its caller chose: no other copy of the device may have made it. */
   record NoRepeat() implements Condition {}
 
+  /** For a change of title or members: it undoes none that another device made after this place. */
+  record UndoesNothingSince(Place place) implements Condition {}
+
   /** For a notice: no other device of its author has posted it in this channel. */
   record NotYetPosted() implements Condition {}
 
@@ -69,6 +72,7 @@ public sealed interface Condition {
       case About _ -> Refusal.PATIENT_CHANGED;
       case ChatWith _ -> Refusal.NO_LONGER_PRIVATE;
       case OnCall _ -> Refusal.ROLE_ENDED;
+      case UndoesNothingSince _ -> Refusal.CHANGED_SINCE;
       case NoRepeat _ -> Refusal.MAY_BE_A_REPEAT;
       case NotYetPosted _ -> Refusal.POSTED_ALREADY;
       case SparesTheRest _ -> Refusal.ERASES_TOO_MUCH;
@@ -84,6 +88,10 @@ public sealed interface Condition {
       case OnCall(UserId role) -> out.u8(3).name(role.name());
       case NoRepeat _ -> out.u8(6);
       case NotYetPosted _ -> out.u8(8);
+      case UndoesNothingSince(Place place) -> {
+        place.write(out.u8(9));
+        yield out;
+      }
       case SparesTheRest(Place cut, List<Place> along) -> {
         cut.write(out.u8(7));
         yield out.list(along, Place::write);
@@ -112,6 +120,7 @@ public sealed interface Condition {
       case 6 -> new NoRepeat();
       case 7 -> new SparesTheRest(Place.read(in), in.list(Place::read));
       case 8 -> new NotYetPosted();
+      case 9 -> new UndoesNothingSince(Place.read(in));
       default -> throw in.malformed("has an unknown condition");
     };
   }

@@ -1,5 +1,6 @@
 package org.chainmail.device.host;
 
+import java.util.Optional;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -16,13 +17,21 @@ public interface SendWatcher {
   /** It is in the store, where it outlives the process. */
   default void onQueued(ConversationId conversation) {}
 
+  /**
+   * It is in the store, but has yet to have its turn. A role's or a colleague's conversation may
+   * not be known until then.
+   */
+  default void onWaiting(Optional<ConversationId> conversation) {
+    conversation.ifPresent(this::onQueued);
+  }
+
   /** It has been signed for one more position. */
   default void onSigned() {}
 
   /** Saved or refused, or pending if the device has had to give up without knowing. */
   default void onSettled(Outcome outcome) {}
 
-  /** It could not be queued. */
+  /** It could not be queued, or failed at its turn. Its id stays unused. */
   default void onFailed(ChainmailException why) {}
 
   /**

@@ -217,6 +217,13 @@ public final class Outbox {
     outsider.onQueued(id);
   }
 
+  /** For a send that ended before its turn. */
+  public void refuse(Outgoing send, Refusal why, SendWatcher watcher) {
+    store.put(send);
+    outcomes.enqueue(send.id(), send.intent(), List.of(), Duration.ZERO, watcher);
+    outcomes.refuse(send, why);
+  }
+
   /** Queues a change that the device makes by itself, and that nobody waits for. */
   public void enqueueOwn(Control control) {
     outcomes.queue(control);

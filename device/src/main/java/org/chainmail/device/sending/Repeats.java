@@ -6,7 +6,6 @@ import org.chainmail.client.Letter;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
-import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.crypto.EpochKey;
@@ -75,20 +74,6 @@ public record Repeats(DeviceStore store) {
           view == null ? null : view.keyring().keys().get(stored.entry().header().epoch());
       if (key != null) {
         return MessageBody.open(key, stored.entry()).map(Letter::payload);
-      }
-    }
-    return Optional.empty();
-  }
-
-  public Optional<String> titleReplacedBy(SendId tag, Optional<Patient> wanted) {
-    Outgoing earlier = store.outgoing(tag);
-    if (earlier != null
-        && earlier.intent() instanceof Outgoing.Retitle(String asked)
-        && Patient.inTitle(asked).equals(wanted)) {
-      for (Condition condition : earlier.conditions()) {
-        if (condition instanceof Condition.Titled(String title)) {
-          return Optional.of(title);
-        }
       }
     }
     return Optional.empty();

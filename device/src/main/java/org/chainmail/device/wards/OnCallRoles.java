@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
@@ -28,6 +29,7 @@ import org.chainmail.device.link.Requests;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -59,6 +61,9 @@ public record OnCallRoles(
   /** For this long after a handover, another that does not know of it counts as racing it. */
   private static final long RACE_MILLIS = 60_000;
 
+  private static final int NAME_CHARS = 255;
+  private static final int NAMES_SEARCHED = 200;
+
   /** Those whose rotas list this user, as last heard. */
   public List<Duty> own() {
     return decrees.listing(signer.certificate().subject());
@@ -73,6 +78,27 @@ public record OnCallRoles(
         RelayFrame.KindCase.DIRECTORY,
         reply -> Optional.of(decrees.dutiesIn(reply.getDirectory())),
         result);
+  }
+
+  public void named(String name, Callback<Optional<Duty>> result) {
+    if (name.length() > NAME_CHARS) {
+      result.accept(Optional.empty());
+      return;
+    }
+    search(
+        name,
+        NAMES_SEARCHED,
+        result.from(all -> all.stream().filter(it -> Names.sameRole(it.name(), name)).findAny()));
+  }
+
+  public static ChainmailException noSuchName() {
+    return new ChainmailException("There is no on-call role of that name.");
+  }
+
+  public static ChainmailException notWrittenTo(UserId user) {
+    return new ChainmailException(
+        user
+            + " has not written to that role yet. Name someone else's call by its \"conversation\".");
   }
 
   /** The user's one conversation with a role, which is started if there is none. */

@@ -317,7 +317,7 @@ class PagerTest extends DisasterWard {
   }
 
   @Test
-  void aTeamCallThatLandsAfterItsDevicesLaterWordsIsMarked() {
+  void aTeamCallWhoseRolesAreBeingLookedUpLandsBeforeItsDevicesLaterWords() {
     site.authority().listRole(ROLE, List.of(doctor.user()), 300);
     settle();
     Map<UserId, String> roles = Map.of(ROLE, "Cardiology");
@@ -326,21 +326,24 @@ class PagerTest extends DisasterWard {
     ConversationId chat = newestCall().conversation();
     List<Runnable> thaws =
         relay.nodes().stream().map(it -> it.machine().process().freeze()).toList();
+    SendId place = now(sister, DeviceCore::newSendId);
+    sister.run(it -> it.requests().keepPlace(place, ROLE.name()));
+    world.runFor(Duration.ofSeconds(3));
     sister.run(
         it ->
             it.conversation(chat).send(Content.of("STOP").toPayload(), PATIENT, SendWatcher.NONE));
     world.runFor(Duration.ofSeconds(1));
     sister.run(
-        it ->
-            it.teamCalls().start(it.newSendId(), roles, Content.of("GIVE"), Duration.ofSeconds(4)));
+        it -> it.teamCalls().start(it.newSendId(), roles, Content.of("GIVE"), Map.of(ROLE, place)));
     world.runFor(Duration.ofSeconds(1));
     thaws.forEach(Runnable::run);
     world.runFor(Duration.ofSeconds(30));
 
     List<Message> read = messagesOn(doctor, chat);
-    assertThat(read).hasSize(3);
-    assertThat(read.getLast().index()).isEqualTo(newestCall().index());
-    assertThat(read.getLast().overtakenBy()).hasValue(read.get(1).index());
+    assertThat(read)
+        .map(it -> it.content().orElseThrow().text())
+        .containsExactly("Arrest", "GIVE", "STOP");
+    assertThat(read).allMatch(it -> it.overtakenBy().isEmpty());
   }
 
   private Message newestCall() {

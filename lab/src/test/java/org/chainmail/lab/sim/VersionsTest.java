@@ -30,7 +30,6 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -469,7 +468,6 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the correction that was written first")
   void aCorrectionThatWaitedDoesNotReplaceOneThatWasWrittenAMomentAfterIt() {
     post(doctor, Content.of("5000 units"));
     Message order = held(doctor, "5000 units");
@@ -523,13 +521,11 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what overtook the words")
   void soAreWordsThatWaitedWithNoFile() {
     assertMarkedAfterAStop(Content.of("10 units"), false);
   }
 
   @Test
-  @KnownIssue(failsAt = "what overtook the words")
   void soIsAFeedsFile() {
     assertMarkedAfterAStop(Content.of("10 units").with(file("chart")), true);
   }

@@ -36,7 +36,7 @@ final class HandoverRule {
 
   private static final long UNWELL_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Just long enough to replay pushes to the devices that are being taken from this node. */
+  /** One report may be a hiccup. */
   private static final long GROSSLY_SLOW_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final int STAGGER_STEPS = 7;
@@ -47,6 +47,7 @@ final class HandoverRule {
   private final Supplier<Set<String>> gateways;
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
   private final Lag behindLog = new Lag(Duration.ofSeconds(1));
+  private final Restlessness restlessness;
   private final long startedNanos;
   private long lastWellNanos;
   private List<Long> shardsLed = List.of();
@@ -57,6 +58,7 @@ final class HandoverRule {
       int group,
       NodeReports reports,
       Supplier<Set<String>> gateways,
+      Restlessness restlessness,
       long startedNanos,
       long nowNanos) {
     this.startedNanos = startedNanos;
@@ -64,6 +66,7 @@ final class HandoverRule {
     this.group = group;
     this.reports = reports;
     this.gateways = gateways;
+    this.restlessness = restlessness;
     this.lastWellNanos = nowNanos;
   }
 
@@ -80,7 +83,15 @@ final class HandoverRule {
     wellSinceNanos.keySet().retainAll(well);
     well.forEach(other -> wellSinceNanos.putIfAbsent(other, nowNanos));
 
-    Optional<String> better = well.stream().filter(other -> isWorse(self, other)).findFirst();
+    Optional<String> better =
+        well.stream()
+            .filter(
+                other ->
+                    reachesLess(self, other)
+                        || (isSlower(self, other) && restlessness.mayMove(nowNanos)))
+            .min(
+                Comparator.comparing(
+                    other -> reports.slowness(self, other), Comparator.reverseOrder()));
     if (better.isEmpty()) {
       lastWellNanos = nowNanos;
     } else if (nowNanos - lastWellNanos >= patienceNanos(better.get())) {
@@ -94,7 +105,7 @@ final class HandoverRule {
     }
     boolean busy = bytesASecond >= BUSY_BYTES_A_SECOND;
     return well.stream()
-        .filter(other -> reports.slowness(other, self) == Slowness.NONE) // Named or not.
+        .filter(other -> reports.slowness(other, self) == Slowness.NONE)
         .filter(other -> isTurnOf(other, other.equals(placement.getLeader()), busy, nowNanos))
         .findFirst();
   }
@@ -162,16 +173,18 @@ final class HandoverRule {
     return !behindLog.trails(reports.of(other, group).getStatus().getAppliedPosition());
   }
 
-  /**
-   * Whether one node alone reaches no witness, or else is cut off from the gateways, or is much
-   * slower.
-   */
   private boolean isWorse(String node, String than) {
-    if (isWitnessed(node) != isWitnessed(than)) {
-      return isWitnessed(than);
-    }
-    return isCutOff(node, than)
-        || (!isCutOff(than, node) && reports.isSlow(node) && !reports.isSlow(than));
+    return reachesLess(node, than) || (!reachesLess(than, node) && isSlower(node, than));
+  }
+
+  /** Whether one node alone reaches no witness, or else is cut off from the gateways. */
+  private boolean reachesLess(String node, String than) {
+    return isWitnessed(node) == isWitnessed(than) ? isCutOff(node, than) : isWitnessed(than);
+  }
+
+  /** Against that node alone, so that other slow nodes hide nothing. */
+  private boolean isSlower(String node, String than) {
+    return !reports.of(node).getWarmingUp() && reports.slowness(node, than) != Slowness.NONE;
   }
 
   /**

@@ -30,6 +30,7 @@ final class LeaderDuties {
   private final Clearance clearance;
   private final Seconding seconding;
   private final NodeReports reports;
+  private final Restlessness restlessness = new Restlessness();
   private final long startedNanos = System.nanoTime();
   private @Nullable HandoverRule handover;
   private volatile boolean changingVoters;
@@ -59,6 +60,7 @@ final class LeaderDuties {
   }
 
   void tick(boolean leads, boolean muted, long nowNanos) {
+    restlessness.onTick(context.term(), nowNanos);
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
       handover = null;
@@ -126,6 +128,7 @@ final class LeaderDuties {
               context.group(),
               reports,
               () -> Groups.gateways(context.services().map().get()),
+              restlessness,
               startedNanos,
               nowNanos);
     }

@@ -3,6 +3,7 @@ package org.chainmail.consensus.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,13 +11,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.chainmail.consensus.admin.ReplicaStatus;
-import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
-import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
-import org.chainmail.consensus.placement.SlowNodes;
 import org.junit.jupiter.api.Test;
 
 class HandoverRuleTest {
@@ -29,9 +27,16 @@ class HandoverRuleTest {
   private static final int GROSSLY_SLOW = 300;
 
   private final NodeReports reports = new NodeReports();
+  private final Restlessness restlessness = new Restlessness();
   private HandoverRule handover =
       new HandoverRule(
-          "a", SHARD, reports, () -> Set.copyOf(GATEWAYS), -TimeUnit.HOURS.toNanos(1), 0);
+          "a",
+          SHARD,
+          reports,
+          () -> Set.copyOf(GATEWAYS),
+          restlessness,
+          -TimeUnit.HOURS.toNanos(1),
+          0);
   private final Placement.Builder placement =
       Placement.newBuilder().addAllVoters(List.of("a", "b", "c")).setLeader("a");
   private long bytesASecond;
@@ -52,10 +57,31 @@ class HandoverRuleTest {
     assertThat(after(Duration.ofMillis(100))).contains("b");
   }
 
-  /** Every majority then has a slow disk, whoever leads. */
   @Test
-  void twoSlowNodesOfThreeKeepTheirLeader() {
+  void aSecondSlowNodeDoesNotKeepTheLeadFromAFastOne() {
     delays(SLOW, SLOW, FAST);
+    assertThat(after(Duration.ofSeconds(1))).contains("c");
+  }
+
+  @Test
+  void slownessThatMovesWithTheLeadSoonMovesItSeldom() {
+    delays(GROSSLY_SLOW, FAST, FAST);
+    List<Long> movedAtSeconds = new ArrayList<>();
+    for (long term = 1; nowNanos < TimeUnit.MINUTES.toNanos(10); term++) {
+      restlessness.onTick(term, nowNanos);
+      handover = new HandoverRule("a", SHARD, reports, Set::of, restlessness, 0, nowNanos);
+      assertThat(after(Duration.ofMinutes(2))).isPresent();
+      movedAtSeconds.add(TimeUnit.NANOSECONDS.toSeconds(nowNanos));
+    }
+
+    assertThat(movedAtSeconds.stream().filter(at -> at < 60)).hasSizeLessThan(8);
+    assertThat(movedAtSeconds.stream().filter(at -> at >= 300)).hasSizeLessThan(20);
+  }
+
+  @Test
+  void aNodeThatIsOnlyWarmingUpKeepsTheLead() {
+    delays(GROSSLY_SLOW, FAST, FAST);
+    amend("a", report -> report.setWarmingUp(true));
     assertThat(after(Duration.ofMinutes(1))).isEmpty();
   }
 
@@ -67,7 +93,7 @@ class HandoverRuleTest {
   }
 
   @Test
-  void theLeadIsNotHandedBackToASlowNodeThoughNobodyHasNamedIt() {
+  void theLeadIsNotHandedBackToASlowNode() {
     placement.setLeader("b");
     delays(FAST, SLOW, SLOW);
     assertThat(after(Duration.ofMinutes(1))).isEmpty();
@@ -99,7 +125,8 @@ class HandoverRuleTest {
 
   @Test
   void leaderThatHasJustStartedGivesWayAtOnceToAPreferredOneThatKeepsUp() {
-    handover = new HandoverRule("a", SHARD, reports, () -> Set.copyOf(GATEWAYS), 0, 0);
+    handover =
+        new HandoverRule("a", SHARD, reports, () -> Set.copyOf(GATEWAYS), restlessness, 0, 0);
     returnToBusyShard();
     report("b", FAST, LAST_INDEX - 1);
     assertThat(after(Duration.ofSeconds(1))).isEmpty();
@@ -217,20 +244,6 @@ class HandoverRuleTest {
     Map.of("a", a, "b", b, "c", c).forEach((node, millis) -> report(node, millis, LAST_INDEX));
   }
 
-  /** As the meta group's leader would, with nothing remembered. */
-  private void judge() {
-    ClusterMap.Builder map = ClusterMap.newBuilder();
-    placement.getVotersList().forEach(node -> map.addNodesBuilder().getSpecBuilder().setName(node));
-    ReplicaStatus.Builder leader =
-        ReplicaStatus.newBuilder().setNode("judge").setState(ReplicaStatus.State.LEADER);
-    reports.put(
-        "judge",
-        NodeReport.newBuilder()
-            .putReplicas(Groups.META, ReplicaReport.newBuilder().setStatus(leader).build())
-            .addAllSlow(new SlowNodes().review(map.build(), reports, nowNanos))
-            .build());
-  }
-
   private void report(String node, int delayMillis, long applied) {
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
@@ -242,6 +255,5 @@ class HandoverRuleTest {
             .putReplicas(SHARD, ReplicaReport.newBuilder().setStatus(status).build())
             .setDelayMillis(delayMillis)
             .build());
-    judge();
   }
 }

@@ -1,50 +1,42 @@
 package org.chainmail.consensus.link;
 
 /**
- * Notices within a third of a second that this node stands still for most of the time, as on a host
- * that starves it. {@link Responsiveness} takes over a second, by when a busy node is far behind.
- * It reads no clock.
+ * How much this node delays messages by standing still, as on a host that starves it. A stop costs
+ * its length squared, since a longer one holds more messages, each for longer. {@link
+ * Responsiveness} misses that while most of its probes get through. It reads no clock. Thread-safe.
  */
 final class Stoppages {
-  /** Gross beside nodes that are well, and nothing special beside ones that are starved too. */
-  static final long DELAY_NANOS = 250_000_000;
+  private static final double MILLI = 1e6;
 
-  /** A thread waits less than this for a processor that is merely busy. */
-  private static final long SHORTEST_NANOS = 25_000_000;
+  /** No stop counts for more, so that one of any length is forgiven. */
+  private static final double LONGEST_MILLIS = 60;
 
-  private static final int IN_A_ROW = 4;
+  private static final double FORGIVEN = LONGEST_MILLIS * LONGEST_MILLIS;
+  private static final double FADING_NANOS = 1e9;
 
-  /** Until the probes have come to show it. */
-  private static final long REMEMBERED_NANOS = 1_000_000_000;
+  /** The result is about what the slowest 1% of the messages wait, if they pass here twice. */
+  private static final double SQUARED_FOR_EACH_MILLI = 45;
 
-  private int inARow;
-  private long resumedNanos;
-  private volatile long stuttersUntilNanos;
+  private double squaredMillis;
+  private long notedNanos;
 
   Stoppages(long nowNanos) {
-    resumedNanos = nowNanos;
-    stuttersUntilNanos = nowNanos;
+    notedNanos = nowNanos;
   }
 
-  /** The network thread has just lost this long. Gives true as a stutter is recognised. */
-  boolean onStoodStill(long lostNanos, long nowNanos) {
-    if (lostNanos < SHORTEST_NANOS) {
-      return false;
-    }
-    long ranNanos = nowNanos - lostNanos - resumedNanos;
-    resumedNanos = nowNanos;
-    // A stop is seen only from the moment that a timer was due, so it may have been longer.
-    inARow = ranNanos < lostNanos + SHORTEST_NANOS ? inARow + 1 : 1;
-    if (inARow < IN_A_ROW) {
-      return false;
-    }
-    boolean begins = delayNanos(nowNanos) == 0;
-    stuttersUntilNanos = nowNanos + REMEMBERED_NANOS;
-    return begins;
+  /** The network thread has just lost this long. Gives whether others should hear of it at once. */
+  synchronized boolean onStoodStill(long lostNanos, long nowNanos) {
+    double lostMillis = Math.clamp(lostNanos / MILLI, 0, LONGEST_MILLIS);
+    squaredMillis = faded(nowNanos) + lostMillis * lostMillis;
+    notedNanos = nowNanos;
+    return lostMillis >= LONGEST_MILLIS / 2 && squaredMillis > 2 * FORGIVEN;
   }
 
-  /** What a stutter counts as, or 0. Any thread may ask. */
-  long delayNanos(long nowNanos) {
-    return nowNanos - stuttersUntilNanos < 0 ? DELAY_NANOS : 0;
+  synchronized long delayNanos(long nowNanos) {
+    return (long) (MILLI * Math.max(0, faded(nowNanos) - FORGIVEN) / SQUARED_FOR_EACH_MILLI);
+  }
+
+  private double faded(long nowNanos) {
+    return squaredMillis * Math.exp(Math.min(0, notedNanos - nowNanos) / FADING_NANOS);
   }
 }

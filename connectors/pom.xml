@@ -13,6 +13,11 @@
       <artifactId>chainmail-client</artifactId>
     </dependency>
     <dependency>
+      <!-- For times as rotas write them. -->
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-authority</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

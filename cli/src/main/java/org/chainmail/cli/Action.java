@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.chainmail.connectors.text.JsonObject;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -24,7 +25,7 @@ abstract class Action implements Callable<Integer> {
   }
 
   /** Goes to standard error, so that it never mixes with what a script parses. */
-  final void tell(String message) {
+  public final void tell(String message) {
     out().flush();
     spec.commandLine().getErr().println(message);
     spec.commandLine().getErr().flush();

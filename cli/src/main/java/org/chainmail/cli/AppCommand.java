@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.chainmail.app.AppServer;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

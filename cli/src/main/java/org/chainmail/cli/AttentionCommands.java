@@ -1,21 +1,15 @@
 package org.chainmail.cli;
 
 import com.google.common.primitives.Booleans;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import org.chainmail.authority.rota.RotaTimes;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
 import org.chainmail.client.people.Absence;
-import org.chainmail.client.people.Person;
 import org.chainmail.client.text.Legible;
-import org.chainmail.frames.directory.AuthorityRefusal;
-import org.chainmail.protocol.ConversationId;
+import org.chainmail.connectors.operations.Attention;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +40,7 @@ final class AttentionCommands {
         Conversation conversation = find(device, name);
         await(conversation.catchUp());
         await(conversation.setMuted(!off));
-        print(off ? "Unmuted." : "Muted.", json(conversation.id(), !off));
+        print(off ? "Unmuted." : "Muted.", Attention.json(conversation.id(), !off));
         return Exit.DONE;
       }
       if (off) {
@@ -55,7 +49,7 @@ final class AttentionCommands {
       await(device.catchUp());
       for (Summary each : device.conversations().get()) {
         if (each.successor().isEmpty() && device.conversation(each.id()).isMuted().get()) {
-          print(each.id() + "  " + Legible.line(each.title()), json(each.id(), true));
+          print(each.id() + "  " + Legible.line(each.title()), Attention.json(each.id(), true));
         }
       }
       return Exit.DONE;
@@ -100,47 +94,15 @@ final class AttentionCommands {
         await(
             until == null
                 ? device.comeOnDuty()
-                : device.goOffDuty(timeIn(until), Optional.ofNullable(cover)));
+                : device.goOffDuty(Attention.timeIn(until), Optional.ofNullable(cover)));
         absence = device.absence().get();
       } else {
-        absence = absenceOf(this, device, user);
+        absence = Attention.absenceOf(this, device, user);
       }
       print(
           absence.map(it -> it.describe(Wording::time)).orElse(user + " is not off duty."),
-          json(user, absence));
+          Attention.json(user, absence));
       return Exit.DONE;
     }
-  }
-
-  static Optional<Absence> absenceOf(DeviceAction action, Device device, UserId user)
-      throws InterruptedException, ExecutionException {
-    if (!action.await(device.colleagues().notOnStaff(List.of(user))).isEmpty()) {
-      throw new CommandFailure(user + " is not on the staff.");
-    }
-    return action.await(device.colleagues().offDuty(List.of(user))).stream().findAny();
-  }
-
-  /** By this machine's zone, unless it has an offset. A time alone is the next such. */
-  static Instant timeIn(String typed) throws AuthorityRefusal {
-    ZonedDateTime now = ZonedDateTime.now(ZoneId.systemDefault());
-    RotaTimes times = new RotaTimes(now.getZone(), RotaTimes.USUAL_PATTERN);
-    if (!typed.matches("\\d\\d?:\\d\\d")) {
-      return Instant.ofEpochMilli(times.millisOf(typed));
-    }
-    Instant today = Instant.ofEpochMilli(times.millisOf(now.toLocalDate() + " " + typed));
-    return today.isAfter(now.toInstant())
-        ? today
-        : Instant.ofEpochMilli(times.millisOf(now.toLocalDate().plusDays(1) + " " + typed));
-  }
-
-  static JsonObject json(ConversationId conversation, boolean muted) {
-    return new JsonObject().put("conversation", conversation).put("muted", muted);
-  }
-
-  static JsonObject json(UserId user, Optional<Absence> absence) {
-    return new JsonObject()
-        .put("user", user)
-        .put("off_until", absence.map(it -> Instant.ofEpochMilli(it.untilMillis())).orElse(null))
-        .put("cover", absence.flatMap(Absence::cover).map(Person::user).orElse(null));
   }
 }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;

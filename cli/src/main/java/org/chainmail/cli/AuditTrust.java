@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Trust;

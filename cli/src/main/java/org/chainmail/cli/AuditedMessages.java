@@ -23,6 +23,8 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
 import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;

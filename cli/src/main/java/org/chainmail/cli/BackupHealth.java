@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.consensus.admin.BackupReport;
 import org.chainmail.consensus.admin.BackupVerdict;
 import org.chainmail.consensus.admin.ClusterStatus;

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -10,7 +9,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.chainmail.authority.StaffList;
-import org.chainmail.client.text.Legible;
+import org.chainmail.connectors.operations.BoardNotices;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +23,13 @@ final class BoardPlan {
   private BoardPlan() {}
 
   /** But for case, and for differences that nobody can see. */
-  static boolean isSameName(String one, String other) {
-    return asSeen(one).equalsIgnoreCase(asSeen(other));
-  }
-
-  private static String asSeen(String name) {
-    return Normalizer.normalize(Legible.line(name), Normalizer.Form.NFC);
-  }
 
   /** Those with a post there, or with no department all. Another spelling of it is an error. */
   static List<UserId> inDepartment(List<StaffList.Person> posts, @Nullable String department) {
     Set<UserId> found = new LinkedHashSet<>();
     for (StaffList.Person post : posts) {
       String listed = post.department().orElse("");
-      if (department == null || isSameName(listed, department)) {
+      if (department == null || BoardNotices.isSameName(listed, department)) {
         found.add(post.user());
       } else if (Names.roleKey(listed).equals(Names.roleKey(department))) {
         throw new CommandFailure(

@@ -9,6 +9,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.connectors.operations.Messages;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.FileSource;
 import org.chainmail.device.queue.Request;

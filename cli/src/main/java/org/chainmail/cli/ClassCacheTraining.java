@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.Launch;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
 
 /**
  * Runs the everyday commands against a throwaway cluster. The launcher has Java record which

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import java.io.IOException;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;

@@ -9,6 +9,8 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.Summary;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Successors;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

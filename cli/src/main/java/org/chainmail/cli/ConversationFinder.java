@@ -17,6 +17,9 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Pages;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 

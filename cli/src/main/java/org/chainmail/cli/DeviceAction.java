@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
@@ -24,6 +25,12 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Absence;
 import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
@@ -33,7 +40,7 @@ import picocli.CommandLine.Option;
 
 /** A command that opens a device, does one thing and closes it. */
 @SuppressWarnings("NullAway.Init") // The device is set before a command runs.
-abstract class DeviceAction extends Action {
+abstract class DeviceAction extends Action implements Caller {
   static final String CONVERSATION = "A conversation's id, the start of its id, or its title.";
 
   @Mixin HomeOption home;
@@ -117,8 +124,9 @@ abstract class DeviceAction extends Action {
     return Patience.finishes(work, limit);
   }
 
-  /** For work that needs the relay, and that leaves nothing behind if it is abandoned. */
-  final <T> T await(CompletableFuture<T> work) throws InterruptedException, ExecutionException {
+  @Override
+  public final <T> T await(CompletableFuture<T> work)
+      throws InterruptedException, ExecutionException {
     if (!finishes(work, patience)) {
       throw new CommandFailure(
           lastingTrouble()
@@ -127,27 +135,50 @@ abstract class DeviceAction extends Action {
     return work.get();
   }
 
-  final String noAnswer() {
+  @Override
+  public final String noAnswer() {
     return lastingTrouble()
         .orElse(
             "The relay did not answer within %d s%s."
                 .formatted(patience.toSeconds(), whyOffline()));
   }
 
-  /** What no amount of waiting for the network will mend. */
-  final Optional<String> lastingTrouble() {
+  @Override
+  public final Optional<String> lastingTrouble() {
     return device
         .trouble()
         .filter(trouble -> trouble != Trouble.NO_CONNECTION)
         .map(trouble -> trouble.describe(device.connectionProblem()));
   }
 
-  final boolean hasStopped() {
+  @Override
+  public final boolean hasStopped() {
     return device.trouble().filter(Trouble::hasStopped).isPresent();
   }
 
-  final UserId user() {
+  @Override
+  public final UserId user() {
     return device.user();
+  }
+
+  @Override
+  public final Duration patience() {
+    return patience;
+  }
+
+  @Override
+  public final boolean waitsUntil(BooleanSupplier condition) {
+    return Waiting.until(patience, condition);
+  }
+
+  @Override
+  public final boolean isUnheard() {
+    return out().checkError();
+  }
+
+  @Override
+  public final String explain(Throwable failure) {
+    return FailureReporter.explain(failure);
   }
 
   final void tellPending() {
@@ -174,8 +205,8 @@ abstract class DeviceAction extends Action {
     return device.connectionProblem().map(why -> " (" + why + ")").orElse("");
   }
 
-  /** Whether the device caught up. It waits for as long as entries keep arriving. */
-  final boolean catchesUp(Conversation conversation)
+  @Override
+  public final boolean catchesUp(Conversation conversation)
       throws InterruptedException, ExecutionException {
     CompletableFuture<Summary> caughtUp = conversation.catchUp();
     for (long head = headOf(conversation); !finishes(caughtUp, patience); ) {
@@ -188,13 +219,8 @@ abstract class DeviceAction extends Action {
     return true;
   }
 
-  /** Empty if the device has not heard of the conversation. */
   static Optional<Summary> stored(Conversation conversation) {
-    return conversation
-        .summary()
-        .thenApply(Optional::of)
-        .exceptionally(_ -> Optional.empty())
-        .join();
+    return Successors.stored(conversation);
   }
 
   /** For a command that only looks. */
@@ -209,7 +235,8 @@ abstract class DeviceAction extends Action {
     return new ConversationFinder(this, device).toWriteTo(name);
   }
 
-  final void requireMemoryFor(@Nullable String id) {
+  @Override
+  public final void requireMemoryFor(@Nullable String id) {
     if (id != null && shared != null) {
       throw new CommandFailure(
           Exit.USAGE, "A shared PC forgets an --id when the command ends, so it could post twice.");
@@ -217,7 +244,8 @@ abstract class DeviceAction extends Action {
   }
 
   /** A sign-in at a shared PC ends with its command, so nothing there can stay pending. */
-  final Outcome asLeft(Send send, Outcome outcome) {
+  @Override
+  public final Outcome asLeft(Send send, Outcome outcome) {
     if (shared == null || !outcome.equals(Outcome.PENDING)) {
       return outcome;
     }
@@ -266,7 +294,8 @@ abstract class DeviceAction extends Action {
     cautionsAbout(conversation).stream().filter(cautioned::add).forEach(this::tell);
   }
 
-  final List<String> cautionsAbout(Conversation conversation) {
+  @Override
+  public final List<String> cautionsAbout(Conversation conversation) {
     Summary known = stored(conversation).filter(_ -> device.isOnline()).orElse(null);
     if (known == null) {
       return List.of();
@@ -298,6 +327,14 @@ abstract class DeviceAction extends Action {
     return conclude(conversation, Math.max(exitStatus, standing));
   }
 
+  /** Warns of whatever is wrong with these parts of a ward, and gives the worst exit status. */
+  final int concludeShowing(List<Conversation> parts, int exitStatus) {
+    for (Conversation part : parts) {
+      exitStatus = Math.max(exitStatus, concludeShowing(part, exitStatus));
+    }
+    return exitStatus;
+  }
+
   /** Waits for one change to a conversation, and reports it. */
   final int settle(Send change) throws InterruptedException {
     int status = report(change, change.await(patience));
@@ -317,11 +354,13 @@ abstract class DeviceAction extends Action {
   }
 
   /** A founder picks a shard for good, so it first hears which shards are open today. */
-  final void awaitConnection(Device device) {
+  @Override
+  public final void awaitConnection(Device device) {
     awaitConnectionOr(device, "Nothing was created.");
   }
 
-  final void awaitConnectionOr(Device device, String consequence) {
+  @Override
+  public final void awaitConnectionOr(Device device, String consequence) {
     if (!Waiting.until(patience, device::isOnline)) {
       throw new CommandFailure(noAnswer() + " " + consequence);
     }

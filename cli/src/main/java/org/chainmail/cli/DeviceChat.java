@@ -29,6 +29,7 @@ import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Audience;
 import org.chainmail.connectors.hl7.Chat;
 import org.chainmail.connectors.hl7.Rejection;
+import org.chainmail.connectors.operations.Successors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 

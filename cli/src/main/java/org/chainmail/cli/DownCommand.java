@@ -3,6 +3,8 @@ package org.chainmail.cli;
 import java.io.IOException;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -2,13 +2,10 @@ package org.chainmail.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
@@ -20,6 +17,11 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Exports;
 import org.chainmail.client.content.Transcript;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.operations.WholeFiles;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.evidence.Evidence;
@@ -67,7 +69,8 @@ final class ExportCommand extends DeviceAction {
     List<Summary> before = ward.stream().flatMap(part -> stored(part).stream()).toList();
     boolean wantsAll = form.transcript || !ConversationFinder.isIdOf(name, conversation);
     ConversationId first =
-        writeWhole(file, out -> write(device, summary, wantsAll, out)).orElse(ward.getFirst().id());
+        WholeFiles.write(file, out -> write(device, summary, wantsAll, out))
+            .orElse(ward.getFirst().id());
     print(
         "Wrote " + file + ".",
         new JsonObject().put("conversation", summary.id()).put("file", file));
@@ -84,39 +87,14 @@ final class ExportCommand extends DeviceAction {
         old -> tell("It leaves out the part from before a restore, " + old.predecessor() + "."));
     boolean isWhole =
         current && written.stream().allMatch(this::isWhole) && (leftOut.isEmpty() || !wantsAll);
-    return Successors.conclude(
-        this,
-        Successors.onFrom(device, conversation.part(first)),
-        isWhole ? Exit.DONE : Exit.PENDING);
+    return concludeShowing(
+        Successors.onFrom(device, conversation.part(first)), isWhole ? Exit.DONE : Exit.PENDING);
   }
 
   private boolean isWhole(Summary part) {
     boolean lacksKey =
         part.status().waitingFor().contains(Status.Wait.KEY) || part.shown() < part.head().index();
     return part.status().missing().isEmpty() && !(lacksKey && (form.transcript || form.keys));
-  }
-
-  interface Writing<T, E extends Exception> {
-    T to(OutputStream out) throws E, IOException;
-  }
-
-  /** A file with the wanted name is always whole. */
-  static <T, E extends Exception> T writeWhole(Path file, Writing<T, E> writing)
-      throws E, IOException {
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
-    }
-    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".export", null);
-    try {
-      T result;
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
-        result = writing.to(out);
-      }
-      Files.move(draft, file);
-      return result;
-    } finally {
-      Files.deleteIfExists(draft);
-    }
   }
 
   /** Gives the first part of an export. */

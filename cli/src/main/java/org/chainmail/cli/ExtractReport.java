@@ -18,6 +18,8 @@ import org.chainmail.client.Letter;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.text.Legible;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.receiving.MembershipChanges;
 import org.chainmail.protocol.Access;

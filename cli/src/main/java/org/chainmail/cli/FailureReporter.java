@@ -16,6 +16,8 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Requests;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Toolbox;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.device.Reseating;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;

@@ -15,6 +15,8 @@ import org.chainmail.connectors.hl7.Hl7Message;
 import org.chainmail.connectors.hl7.MllpServer;
 import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.connectors.hl7.ResultPoster;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.QueuedLog;

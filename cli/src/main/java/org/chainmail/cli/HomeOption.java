@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

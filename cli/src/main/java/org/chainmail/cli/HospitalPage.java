@@ -16,6 +16,7 @@ import org.chainmail.authority.web.WebTrust;
 import org.chainmail.client.Device;
 import org.chainmail.client.FrontDoor;
 import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.wire.Urls;

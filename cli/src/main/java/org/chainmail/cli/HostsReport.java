@@ -3,6 +3,8 @@ package org.chainmail.cli;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.directory.LevelSupport;
 

@@ -3,6 +3,8 @@ package org.chainmail.cli;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Hash;
 
 /** Finds a certificate by the start of its id. */

@@ -2,6 +2,8 @@ package org.chainmail.cli;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;

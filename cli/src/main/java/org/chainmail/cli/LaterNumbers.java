@@ -7,6 +7,9 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Reading;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Messages;
+import org.chainmail.connectors.operations.Successors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.ServiceLoader;
 import org.chainmail.bucket.BucketAddress;
 import org.chainmail.cluster.Toolbox;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.NativeFolder;
 import org.chainmail.wire.Release;

@@ -10,6 +10,11 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.connectors.operations.BoardNotices;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Messages;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.FileSource;
 import org.chainmail.device.queue.Request;
@@ -50,8 +55,8 @@ final class MessageCommands {
           messageIn(
               device,
               conversation,
-              it -> Messages.asksForAnswer(device, it) || NoticeCommands.isNotice(it));
-      if (NoticeCommands.isNotice(urgent)) {
+              it -> Messages.asksForAnswer(device, it) || BoardNotices.isNotice(it));
+      if (BoardNotices.isNotice(urgent)) {
         await(device.boards().acknowledge(urgent));
         print("Acknowledged.", new JsonObject().put("acknowledged", urgent.index()));
         return conclude(conversation, Exit.DONE);
@@ -77,7 +82,7 @@ final class MessageCommands {
       Messages.cautionsAbout(this, device, message).forEach(this::tell);
       print("Wrote " + file + ".", new JsonObject().put("file", file));
       Conversation holder = device.conversation(message.conversation());
-      return Successors.conclude(this, Successors.onFrom(device, holder), Exit.DONE);
+      return concludeShowing(Successors.onFrom(device, holder), Exit.DONE);
     }
   }
 

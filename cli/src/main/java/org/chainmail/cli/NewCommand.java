@@ -8,6 +8,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.Summary;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.UserId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

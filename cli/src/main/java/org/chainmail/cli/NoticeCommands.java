@@ -9,21 +9,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.chainmail.authority.StaffList;
 import org.chainmail.client.Device;
-import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
-import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.client.people.Board;
 import org.chainmail.client.people.NoticeCount;
 import org.chainmail.client.text.Legible;
-import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.BoardNotices;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.device.Boards;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
@@ -74,7 +71,7 @@ final class NoticeCommands {
 
     @Override
     int run(Device device) throws Exception {
-      Optional<Board> known = boardNamed(this, device, audience);
+      Optional<Board> known = BoardNotices.boardNamed(this, device, audience);
       Board board =
           known.orElseGet(() -> Board.named(Legible.line(audience).strip(), SendId.random()));
       if (board.audience().isEmpty()) {
@@ -188,16 +185,16 @@ final class NoticeCommands {
 
     @Override
     int run(Device device) throws Exception {
-      Posted posted = post(this, device, audience, id, text);
-      print(posted.id, posted.json());
-      if (posted.saved < posted.sends.size()) {
+      BoardNotices.Posted posted = BoardNotices.post(this, device, audience, id, text);
+      print(posted.id(), posted.json());
+      if (posted.saved() < posted.sends().size()) {
         tell(
             "It is saved in only %d of %d channels. %s"
                 .formatted(
-                    posted.saved,
-                    posted.sends.size(),
+                    posted.saved(),
+                    posted.sends().size(),
                     shared == null
-                        ? "Repeat this with --id " + posted.id + "."
+                        ? "Repeat this with --id " + posted.id() + "."
                         : "A shared PC cannot finish it."));
         return Exit.PENDING;
       }
@@ -216,102 +213,15 @@ final class NoticeCommands {
 
     @Override
     int run(Device device) throws Exception {
-      NoticeCount count = count(this, device, audience, id);
+      NoticeCount count = BoardNotices.count(this, device, audience, id);
       print(
           "Acknowledged by %d of %d, and read by %d."
               .formatted(count.acknowledged(), count.readers(), count.read()),
-          json(count));
+          BoardNotices.json(count));
       if (count.unsent() > 0) {
         tell("It was NOT SENT to %d of them.".formatted(count.unsent()));
       }
       return Exit.DONE;
     }
-  }
-
-  record Posted(SendId id, List<SendId> sends, long saved) {
-    JsonObject json() {
-      return new JsonObject().put("id", id).put("channels", sends.size()).put("saved", saved);
-    }
-  }
-
-  static Posted post(
-      DeviceAction action, Device device, String audience, @Nullable String id, String text)
-      throws InterruptedException, ExecutionException {
-    SendId notice = Messages.idOf(id);
-    // A repeat must not fail for want of the relay, since the first may land.
-    Optional<Board> earlier =
-        device.boards().postedTo(notice).get().stream()
-            .filter(it -> isNamed(it, audience))
-            .findAny();
-    Board board = earlier.isPresent() ? earlier.get() : ownBoard(action, device, audience);
-    List<SendId> sends = device.boards().post(board, notice, text).get();
-    Supplier<Stream<Outcome>> outcomes =
-        () -> sends.stream().map(it -> device.outcome(it).join().orElse(Outcome.PENDING));
-    boolean _ =
-        Waiting.until(action.patience, () -> outcomes.get().noneMatch(Outcome.PENDING::equals));
-    outcomes
-        .get()
-        .filter(Outcome.Refused.class::isInstance)
-        .distinct()
-        .map(Wording::of)
-        .forEach(action::tell);
-    return new Posted(
-        notice, sends, outcomes.get().filter(Outcome.Saved.class::isInstance).count());
-  }
-
-  static NoticeCount count(DeviceAction action, Device device, String audience, @Nullable String id)
-      throws InterruptedException, ExecutionException {
-    Board board = ownBoard(action, device, audience);
-    SendId notice =
-        device.boards().recent(board).get().stream()
-            .flatMap(it -> it.content().flatMap(Boards::idIn).stream())
-            .filter(it -> id == null || it.equals(SendId.parse(id)))
-            .findFirst()
-            .orElseThrow(() -> new CommandFailure("That audience has had no such notice lately."));
-    return device.boards().count(board, notice).get();
-  }
-
-  static JsonObject json(NoticeCount count) {
-    return new JsonObject()
-        .put("readers", count.readers())
-        .put("unsent", count.unsent())
-        .put("read", count.read())
-        .put("acknowledged", count.acknowledged());
-  }
-
-  static boolean isNotice(Message message) {
-    return message.content().filter(it -> !it.urgent()).flatMap(Boards::idIn).isPresent();
-  }
-
-  private static Board ownBoard(DeviceAction action, Device device, String audience)
-      throws InterruptedException, ExecutionException {
-    Optional<Board> board = boardNamed(action, device, audience);
-    if (board.isEmpty()) {
-      // It fails with the cause, if that is a title which this device cannot read yet.
-      var _ =
-          device.boards().channelsOf(Board.named(Legible.line(audience), SendId.random())).get();
-    }
-    return board.orElseThrow(
-        () ->
-            new CommandFailure(
-                "You may post notices to no audience called '%s'.".formatted(audience)));
-  }
-
-  private static boolean isNamed(Board board, String name) {
-    return BoardPlan.isSameName(board.audience(), name) || board.tag().equals(name);
-  }
-
-  private static Optional<Board> boardNamed(DeviceAction action, Device device, String name)
-      throws InterruptedException, ExecutionException {
-    action.await(device.catchUp());
-    List<Board> found =
-        device.boards().own().get().keySet().stream().filter(it -> isNamed(it, name)).toList();
-    if (found.size() > 1) {
-      throw new CommandFailure(
-          "Several audiences have that name. Give one's tag, from its channels' titles: "
-              + Joiner.on(", ").join(Lists.transform(found, Board::tag))
-              + ".");
-    }
-    return found.stream().findAny();
   }
 }

@@ -8,6 +8,8 @@ import java.util.function.Predicate;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.Addresses;

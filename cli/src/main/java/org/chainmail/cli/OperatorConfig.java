@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.cluster.ClusterAdmin;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.placement.Groups;

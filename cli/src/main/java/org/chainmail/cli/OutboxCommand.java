@@ -15,6 +15,8 @@ import org.chainmail.client.Unsent;
 import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.text.Legible;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

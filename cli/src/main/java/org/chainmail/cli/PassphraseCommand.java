@@ -2,6 +2,9 @@ package org.chainmail.cli;
 
 import java.io.IOException;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

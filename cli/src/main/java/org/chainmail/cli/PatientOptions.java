@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.util.Optional;
 import org.chainmail.client.content.Patient;
+import org.chainmail.connectors.operations.Messages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,16 +18,6 @@ final class PatientOptions {
   @Nullable String number;
 
   Optional<Patient> patient() {
-    return of(name, number);
-  }
-
-  static Optional<Patient> of(@Nullable String name, @Nullable String number) {
-    if (name != null && number != null) {
-      return Optional.of(new Patient(name, number));
-    }
-    if (name != null || number != null) {
-      throw new CommandFailure("A patient needs both a name and a number.");
-    }
-    return Optional.empty();
+    return Messages.patient(name, number);
   }
 }

@@ -9,6 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.chainmail.client.Device;
 import org.chainmail.client.Notice;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.pipe.Answers;
+import org.chainmail.connectors.pipe.Operations;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.Limits;
 import picocli.CommandLine.Command;
 
@@ -66,7 +72,7 @@ final class PipeCommand extends DeviceAction {
   }
 
   private boolean canGoOn() {
-    return lastingTrouble().isEmpty() && !out().checkError();
+    return lastingTrouble().isEmpty() && !isUnheard();
   }
 
   /** The result is whether all that was asked for has ended in time. */

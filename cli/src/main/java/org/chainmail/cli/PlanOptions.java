@@ -12,6 +12,8 @@ import org.chainmail.bucket.BucketAddress;
 import org.chainmail.bucket.OwnedBucket;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.relay.NodeBuckets;
 import org.chainmail.relay.NodeConfig;
 import org.chainmail.wire.Settings;

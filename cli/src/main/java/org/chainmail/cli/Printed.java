@@ -10,6 +10,8 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
+import org.chainmail.connectors.operations.Given;
+import org.chainmail.connectors.operations.Playback;
 
 /**
  * What commands have printed of a conversation. Every command catches the device up, so what the

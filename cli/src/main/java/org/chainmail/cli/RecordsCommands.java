@@ -15,6 +15,13 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Extracted;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.operations.WholeFiles;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.TextTable;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.device.wards.RecordSearch;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
@@ -67,7 +74,7 @@ final class RecordsCommands {
                 ? "(" + Joiner.on(", ").join(each.members().keySet()) + ")"
                 : each.title());
         if (json) {
-          out().println(StatusCommand.json(each));
+          out().println(Wording.json(each));
         }
       }
       if (!json && (isSure || !found.isEmpty())) {
@@ -162,7 +169,7 @@ final class RecordsCommands {
               .flatMap(part -> stored(part).stream())
               .anyMatch(part -> part.status().missing().isPresent());
       Extracted got =
-          ExportCommand.writeWhole(
+          WholeFiles.write(
               file, out -> conversation.extract(startOf(from), startOf(to.plusDays(1)), out));
       print(
           "Wrote %s: entries %d to %d, with %,d messages and %,d files."
@@ -194,7 +201,7 @@ final class RecordsCommands {
             "This device lacks a key. If a member's device has it and comes online, a new extract may hold more.");
       }
       boolean isWhole = !mayOpen && !wasBehind && got.missingFiles() == 0;
-      return Successors.conclude(this, onward, isWhole ? Exit.DONE : Exit.PENDING);
+      return concludeShowing(onward, isWhole ? Exit.DONE : Exit.PENDING);
     }
 
     private static Instant startOf(LocalDate day) {

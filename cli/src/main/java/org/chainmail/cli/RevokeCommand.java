@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.relay.RelayMain;
 import org.chainmail.wire.QueuedLog;
 import org.chainmail.witness.WitnessMain;

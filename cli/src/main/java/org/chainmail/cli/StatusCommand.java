@@ -11,9 +11,10 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
-import org.chainmail.protocol.Charter;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Duty;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,7 +49,7 @@ final class StatusCommand extends DeviceAction {
             .filter(it -> it.members().containsKey(device.user()) || isWorthListing(device, it))
             .toList();
     if (json) {
-      all.forEach(summary -> out().println(json(summary)));
+      all.forEach(summary -> out().println(Wording.json(summary)));
     } else {
       out().printf("%s on device %s%n", device.user(), device.certificate().id());
       out()
@@ -97,7 +98,7 @@ final class StatusCommand extends DeviceAction {
     List<Summary> successors =
         new Successors(device, device.conversationsNamed(summary.id().toString()).join())
             .of(summary);
-    print(detail(summary, successors), json(summary));
+    print(detail(summary, successors), Wording.json(summary));
     Wording.warnings(summary).forEach(this::tell);
     tellOfAudience(conversation);
     List<Summary> ward = new ArrayList<>(List.of(summary));
@@ -157,29 +158,5 @@ final class StatusCommand extends DeviceAction {
     }
     status.alarms().forEach(alarm -> lines.add("Alarm:    " + Wording.of(alarm)));
     return String.join("\n", lines);
-  }
-
-  static JsonObject json(Summary summary) {
-    Status status = summary.status();
-    return new JsonObject()
-        .put("conversation", summary.id())
-        .put("title", summary.title())
-        .put("state", Wording.name(status.state()))
-        .put("index", summary.head().index())
-        .put("hash", summary.head().hash())
-        .put("members", summary.members().keySet())
-        .put("admins", summary.members().keySet().stream().filter(summary::isAdmin).toList())
-        .put("keeper", summary.charter().keeper().map(Charter.Keeper::user).orElse(null))
-        .put("held", summary.charter().held())
-        .put("role", summary.duty().map(Duty::role).orElse(null))
-        .put("restored", summary.restore().isPresent())
-        .put("successor", summary.successor().orElse(null))
-        .put("unconfirmed_members", summary.unconfirmed())
-        .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))
-        .put("confirmed_by", status.confirmation().map(c -> c.by()).orElse(null))
-        .put("stale_revocations_as_of", Wording.instantOrNull(status.staleRevocationsAsOfMillis()))
-        .put("missing_from", status.missing().map(Status.Missing::from).orElse(null))
-        .put("waiting_for", status.waitingFor().stream().map(Wording::name).toList())
-        .put("alarms", status.alarms().stream().map(Wording::of).toList());
   }
 }

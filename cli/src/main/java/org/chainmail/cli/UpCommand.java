@@ -13,6 +13,8 @@ import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.Addresses;
 import org.chainmail.protocol.Level;

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.consensus.backup.ShardRestore;
 import org.chainmail.consensus.backup.StoredBackup;
 import picocli.CommandLine.Command;

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import picocli.CommandLine.Command;

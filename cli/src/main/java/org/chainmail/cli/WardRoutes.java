@@ -18,6 +18,8 @@ import org.chainmail.client.content.Patient;
 import org.chainmail.connectors.hl7.Chat;
 import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.connectors.hl7.ResultPoster;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Successors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Settings;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.directory.ActChain;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.chainmail.connectors.pipe.Answers;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -10,9 +11,11 @@ class AnswersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPipeIsNotDoneWhileACallOrANoticeIsPending(boolean ended) {
-    Answers answers = new Answers(new PipeCommand(), null, _ -> {});
+    PipeCommand pipe = new PipeCommand();
+    pipe.patience = Duration.ofMillis(50);
+    Answers answers = new Answers(pipe, null, _ -> {});
     answers.alsoAwait(() -> ended);
 
-    assertThat(answers.awaitOutcomes(Duration.ofMillis(50))).isEqualTo(ended);
+    assertThat(answers.awaitOutcomes()).isEqualTo(ended);
   }
 }

@@ -17,6 +17,7 @@ import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.Certificate;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.chainmail.authority.StaffList;
+import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +39,7 @@ class BoardPlanTest {
 
   @Test
   void anAudienceIsFoundByItsNameAsTyped() {
-    assertThat(BoardPlan.isSameName("外科 本院", "外科\u3000本院")).isTrue();
+    assertThat(BoardNotices.isSameName("外科 本院", "外科\u3000本院")).isTrue();
   }
 
   @Test

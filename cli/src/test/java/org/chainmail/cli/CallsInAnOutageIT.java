@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

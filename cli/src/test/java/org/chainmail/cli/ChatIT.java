@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;

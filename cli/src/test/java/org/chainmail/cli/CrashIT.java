@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -27,6 +27,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Exports;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.evidence.Audit;

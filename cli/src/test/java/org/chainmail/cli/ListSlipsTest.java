@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.authority.BrowserConfig;
 import org.chainmail.authority.provider.ProviderConfig;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.relay.NodeConfig;
 import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;

@@ -16,6 +16,7 @@ import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
 import org.chainmail.authority.BrowserConfig;
 import org.chainmail.client.AccountKey;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;

@@ -11,6 +11,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeAll;

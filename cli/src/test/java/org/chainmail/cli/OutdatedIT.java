@@ -14,6 +14,7 @@ import org.chainmail.authority.Authority;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.lab.liar.LyingRelay;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;

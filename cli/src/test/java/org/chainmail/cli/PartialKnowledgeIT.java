@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.chainmail.connectors.operations.Exit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

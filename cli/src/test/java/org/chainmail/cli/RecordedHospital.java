@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.io.TempDir;
 

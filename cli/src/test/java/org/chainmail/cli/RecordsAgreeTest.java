@@ -23,6 +23,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.chainmail.client.Message;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.text.MessageLines;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

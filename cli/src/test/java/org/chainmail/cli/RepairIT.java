@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -18,6 +18,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Extension;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;

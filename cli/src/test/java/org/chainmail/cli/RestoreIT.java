@@ -17,6 +17,8 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
+import org.chainmail.connectors.operations.Messages;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.FileSource;
 import org.chainmail.device.queue.Request;

@@ -10,6 +10,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;

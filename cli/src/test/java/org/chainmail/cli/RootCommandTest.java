@@ -10,6 +10,7 @@ import java.util.List;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.RootKey;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.chainmail.connectors.text.JsonObject;
 import org.junit.jupiter.api.Test;
 
 class SafeWriterTest {

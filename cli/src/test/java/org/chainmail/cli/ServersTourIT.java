@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

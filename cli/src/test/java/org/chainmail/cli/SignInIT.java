@@ -28,6 +28,7 @@ import org.chainmail.client.Device;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.directory.ProviderSignIns;

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
+import org.chainmail.connectors.operations.Exit;
 import org.junit.jupiter.api.function.Executable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.chainmail.cluster.Processes;
+import org.chainmail.connectors.operations.Exit;
 
 /** One command, running as a process of its own. Its output goes to files, so it never blocks. */
 final class Typed {

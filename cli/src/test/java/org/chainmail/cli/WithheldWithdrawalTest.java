@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.authority.Authority;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.lab.liar.LyingRelay;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Role;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.AfterEach;

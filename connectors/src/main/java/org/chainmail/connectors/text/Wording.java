@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.text;
 
 import java.time.Instant;
 import java.time.ZoneId;
@@ -16,17 +16,18 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.jspecify.annotations.Nullable;
 
 /** How outcomes and states are put, for people and for scripts. */
-final class Wording {
+public final class Wording {
   private static final int SHORT_ID = 12;
 
   private Wording() {}
 
-  static String of(Outcome outcome) {
+  public static String of(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved saved -> "saved at " + saved.index();
       case Outcome.Pending(boolean unknown) ->
@@ -35,15 +36,16 @@ final class Wording {
     };
   }
 
-  static boolean namedAStranger(Outcome outcome) {
+  public static boolean namedAStranger(Outcome outcome) {
     return outcome.equals(new Outcome.Refused(Refusal.UNKNOWN_USER));
   }
 
-  static JsonObject json(Send send, Outcome outcome) {
+  public static JsonObject json(Send send, Outcome outcome) {
     return json(send.conversationId().orElse(null), send.id(), outcome);
   }
 
-  static JsonObject json(@Nullable ConversationId conversation, SendId send, Outcome outcome) {
+  public static JsonObject json(
+      @Nullable ConversationId conversation, SendId send, Outcome outcome) {
     JsonObject line =
         new JsonObject()
             .put("outcome", null)
@@ -65,7 +67,7 @@ final class Wording {
     };
   }
 
-  static String of(Duty duty) {
+  public static String of(Duty duty) {
     if (duty.hasEnded()) {
       return "nobody holds " + duty.name();
     }
@@ -75,11 +77,11 @@ final class Wording {
         + duty.backup().map(backup -> ", with " + backup + " as the backup").orElse("");
   }
 
-  static String shortId(ConversationId id) {
+  public static String shortId(ConversationId id) {
     return id.toString().substring(0, SHORT_ID);
   }
 
-  static String name(Enum<?> constant) {
+  public static String name(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
@@ -90,17 +92,17 @@ final class Wording {
             .withZone(ZoneId.systemDefault());
   }
 
-  static String time(long epochMillis) {
+  public static String time(long epochMillis) {
     return Clock.FORMAT.format(Instant.ofEpochMilli(epochMillis));
   }
 
   /** For scripts. Null for zero, which stands for a time that is not known. */
-  static @Nullable Instant instant(long epochMillis) {
+  public static @Nullable Instant instant(long epochMillis) {
     return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis);
   }
 
   /** What tells one of a user's devices from another. */
-  static String device(String label, long enrolledMillis, long lastUsedMillis) {
+  public static String device(String label, long enrolledMillis, long lastUsedMillis) {
     return "%senrolled %s, last used %s"
         .formatted(
             label.isEmpty() ? "" : "\"" + label + "\", ",
@@ -109,11 +111,11 @@ final class Wording {
   }
 
   /** Further lines are set apart, so that no message can pass for a second one by someone else. */
-  static String indented(String text) {
+  public static String indented(String text) {
     return text.replace("\n", "\n    | ");
   }
 
-  static String state(Status status) {
+  public static String state(Status status) {
     String state = name(status.state()).replace('_', ' ');
     return status
         .confirmation()
@@ -131,7 +133,7 @@ final class Wording {
         .orElse(state);
   }
 
-  static TextTable table(List<Summary> conversations) {
+  public static TextTable table(List<Summary> conversations) {
     TextTable table = new TextTable("ID", "HEAD", "MEMBERS", "STATE", "TITLE");
     for (Summary summary : conversations) {
       table.add(
@@ -145,13 +147,13 @@ final class Wording {
   }
 
   /** What a reader must know before acting on the conversation. */
-  static List<String> warnings(Summary summary) {
+  public static List<String> warnings(Summary summary) {
     return Stream.concat(ownWarnings(summary).stream(), staleList(summary.status()).stream())
         .toList();
   }
 
   /** It concerns the whole device. */
-  static Optional<String> staleList(Status status) {
+  public static Optional<String> staleList(Status status) {
     return status.staleRevocationsAsOfMillis().stream()
         .mapToObj(Wording::time)
         .map(
@@ -160,11 +162,11 @@ final class Wording {
         .findAny();
   }
 
-  static @Nullable Instant instantOrNull(OptionalLong epochMillis) {
+  public static @Nullable Instant instantOrNull(OptionalLong epochMillis) {
     return epochMillis.isPresent() ? Instant.ofEpochMilli(epochMillis.getAsLong()) : null;
   }
 
-  static List<String> ownWarnings(Summary summary) {
+  public static List<String> ownWarnings(Summary summary) {
     Status status = summary.status();
     List<String> warnings = new ArrayList<>();
     if (status.state().accuses()) {
@@ -193,11 +195,11 @@ final class Wording {
     return warnings;
   }
 
-  static String of(Status.Wait wait) {
+  public static String of(Status.Wait wait) {
     return "Waiting for " + wait.explanation() + ".";
   }
 
-  static String of(Alarm alarm) {
+  public static String of(Alarm alarm) {
     return switch (alarm) {
       case Alarm.BrokenLink link ->
           "broken link at %d from node %s, because %s. The entry was not shown. (%s)"
@@ -207,5 +209,29 @@ final class Wording {
               .formatted(
                   fork.evidence().index(), fork.evidence().describe(), time(fork.atMillis()));
     };
+  }
+
+  public static JsonObject json(Summary summary) {
+    Status status = summary.status();
+    return new JsonObject()
+        .put("conversation", summary.id())
+        .put("title", summary.title())
+        .put("state", name(status.state()))
+        .put("index", summary.head().index())
+        .put("hash", summary.head().hash())
+        .put("members", summary.members().keySet())
+        .put("admins", summary.members().keySet().stream().filter(summary::isAdmin).toList())
+        .put("keeper", summary.charter().keeper().map(Charter.Keeper::user).orElse(null))
+        .put("held", summary.charter().held())
+        .put("role", summary.duty().map(Duty::role).orElse(null))
+        .put("restored", summary.restore().isPresent())
+        .put("successor", summary.successor().orElse(null))
+        .put("unconfirmed_members", summary.unconfirmed())
+        .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))
+        .put("confirmed_by", status.confirmation().map(c -> c.by()).orElse(null))
+        .put("stale_revocations_as_of", instantOrNull(status.staleRevocationsAsOfMillis()))
+        .put("missing_from", status.missing().map(Status.Missing::from).orElse(null))
+        .put("waiting_for", status.waitingFor().stream().map(Wording::name).toList())
+        .put("alarms", status.alarms().stream().map(Wording::of).toList());
   }
 }

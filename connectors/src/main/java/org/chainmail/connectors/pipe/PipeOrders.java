@@ -1,6 +1,6 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
-import static org.chainmail.cli.PipeRequest.required;
+import static org.chainmail.connectors.pipe.PipeRequest.required;
 
 import com.google.common.base.Joiner;
 import java.nio.file.Path;
@@ -23,6 +23,9 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Sight;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Given;
+import org.chainmail.connectors.operations.Messages;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Deed;

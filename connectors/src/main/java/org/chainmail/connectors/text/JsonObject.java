@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.text;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of {@code --json} output. Jackson's streaming layer loads far faster than its mapper.
  */
-final class JsonObject {
+public final class JsonObject {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
   /** Numbers, booleans, collections and objects keep their type; all else becomes its string. */
-  JsonObject put(String name, @Nullable Object value) {
+  public JsonObject put(String name, @Nullable Object value) {
     fields.put(name, value);
     return this;
   }

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.operations;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -24,6 +24,8 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.people.Reached;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.Request;
@@ -31,11 +33,11 @@ import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
 /** What commands and programs do with a message that they name by its index. */
-final class Messages {
+public final class Messages {
   private Messages() {}
 
   /** Indexes start again after a restore, so one that several parts have is refused. */
-  static Message at(DeviceAction action, List<Conversation> parts, long index)
+  public static Message at(Caller action, List<Conversation> parts, long index)
       throws InterruptedException, ExecutionException {
     List<Message> found = new ArrayList<>();
     for (Conversation part : parts) {
@@ -53,16 +55,16 @@ final class Messages {
     return found.getFirst();
   }
 
-  static String origin(Message message) {
+  public static String origin(Message message) {
     return message.conversation()
         + "  "
         + message.letter().map(_ -> Wording.time(message.atMillis()) + "  ").orElse("")
         + message.author();
   }
 
-  static Optional<Message> in(DeviceAction action, Conversation conversation, long index)
+  public static Optional<Message> in(Caller action, Conversation conversation, long index)
       throws InterruptedException, ExecutionException {
-    if (DeviceAction.stored(conversation).filter(known -> index <= known.shown()).isEmpty()) {
+    if (Successors.stored(conversation).filter(known -> index <= known.shown()).isEmpty()) {
       action.await(conversation.catchUp());
     }
     return action.await(conversation.from(index, 1)).stream()
@@ -72,7 +74,7 @@ final class Messages {
   }
 
   /** As readers are shown it. */
-  static Message completed(Device device, Message message) {
+  public static Message completed(Device device, Message message) {
     Conversation part = device.conversation(message.conversation());
     return new Reading(device, part)
         .annotationsSince(message.index(), part.summary().join())
@@ -80,23 +82,23 @@ final class Messages {
   }
 
   /** The one that the caller gave, or else a new one. */
-  static SendId idOf(@Nullable String given) {
+  public static SendId idOf(@Nullable String given) {
     return given == null ? SendId.random() : SendId.parse(given);
   }
 
-  static boolean asksForAnswer(Device device, Message message) {
+  public static boolean asksForAnswer(Device device, Message message) {
     return message.content().filter(Content::urgent).isPresent()
         && !message.author().equals(device.user());
   }
 
-  static Send acknowledge(Device device, Conversation named, Message message) {
+  public static Send acknowledge(Device device, Conversation named, Message message) {
     if (!asksForAnswer(device, completed(device, message))) {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
     return named.acknowledge(message);
   }
 
-  static Deed.Say say(
+  public static Deed.Say say(
       Content text,
       Optional<Patient> patient,
       boolean urgent,
@@ -112,7 +114,8 @@ final class Messages {
   }
 
   /** For a handle in whose part the options say what was read, and whose conditions must hold. */
-  static Request request(ConversationId to, Deed deed, SendOptions options, Conversation handle) {
+  public static Request request(
+      ConversationId to, Deed deed, SendOptions options, Conversation handle) {
     return new Request(
         new Address.Part(to),
         deed,
@@ -121,7 +124,7 @@ final class Messages {
         handle.conditions());
   }
 
-  static List<Reached> reached(DeviceAction action, Device device, Message message)
+  public static List<Reached> reached(Caller action, Device device, Message message)
       throws InterruptedException, ExecutionException {
     if (completed(device, message).content().filter(Content::urgent).isEmpty()) {
       throw new CommandFailure("#" + message.index() + " is not an urgent message.");
@@ -130,7 +133,7 @@ final class Messages {
     return action.await(device.reached(message));
   }
 
-  static JsonObject json(Reached reached) {
+  public static JsonObject json(Reached reached) {
     return new JsonObject()
         .put("user", reached.user())
         .put("stage", Wording.name(reached.stage()))
@@ -138,7 +141,7 @@ final class Messages {
   }
 
   /** What {@code read} would say of a message that does not stand, and nothing of one that does. */
-  static List<String> cautionsAbout(DeviceAction action, Device device, Message message)
+  public static List<String> cautionsAbout(Caller action, Device device, Message message)
       throws InterruptedException, ExecutionException {
     Conversation part = device.conversation(message.conversation());
     boolean _ = !device.isOnline() || action.catchesUp(part);
@@ -152,11 +155,11 @@ final class Messages {
   }
 
   /** The path is the caller's: a sender's name for a file is never used as one. */
-  static void saveFile(DeviceAction action, Device device, Message message, Path path)
+  public static void saveFile(Caller action, Device device, Message message, Path path)
       throws IOException, InterruptedException, ExecutionException {
     Conversation conversation = device.conversation(message.conversation());
     // A withdrawal may lie anywhere after it, and the file needs the relay in any case.
-    if (!device.heads().checkWard(conversation.id(), action.patience).get()) {
+    if (!device.heads().checkWard(conversation.id(), action.patience()).get()) {
       throw new CommandFailure(action.noAnswer() + " Nothing was written.");
     }
     Optional<Content> shown = completed(device, message).content();
@@ -177,7 +180,7 @@ final class Messages {
     try {
       byte[] bytes = file.download(conversation).get();
       var _ =
-          ExportCommand.<Path, IOException>writeWhole(
+          WholeFiles.<Path, IOException>write(
               path,
               out -> {
                 out.write(bytes);
@@ -188,10 +191,20 @@ final class Messages {
     }
   }
 
-  static String whyNotMoved(ExecutionException failure) {
+  public static String whyNotMoved(ExecutionException failure) {
     Throwable cause = Throwables.getRootCause(failure);
     return cause instanceof TimeoutException
         ? "the relay did not answer"
         : String.valueOf(cause.getMessage());
+  }
+
+  public static Optional<Patient> patient(@Nullable String name, @Nullable String number) {
+    if (name != null && number != null) {
+      return Optional.of(new Patient(name, number));
+    }
+    if (name != null || number != null) {
+      throw new CommandFailure("A patient needs both a name and a number.");
+    }
+    return Optional.empty();
   }
 }

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import java.util.ArrayList;
 import java.util.List;

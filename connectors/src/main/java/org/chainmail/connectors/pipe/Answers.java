@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
@@ -25,7 +25,9 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
-import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The events that answer a program's requests. A send gets one {@code outcome}, or else an {@code
  * error}, and then never lands.
  */
-final class Answers implements DeviceListener {
+public final class Answers implements DeviceListener {
   /** Past this many unanswered requests, the next is taken only as they end. */
   private static final int WINDOW = 1024;
 
@@ -45,7 +47,7 @@ final class Answers implements DeviceListener {
 
   private record Asked(PipeRequest request, Send send) {}
 
-  private final DeviceAction action;
+  private final Caller action;
   private final Device device;
   private final Consumer<JsonObject> sink;
   private final Semaphore window = new Semaphore(WINDOW);
@@ -60,7 +62,7 @@ final class Answers implements DeviceListener {
   private boolean leftPending;
   private boolean ended;
 
-  Answers(DeviceAction action, Device device, Consumer<JsonObject> sink) {
+  public Answers(Caller action, Device device, Consumer<JsonObject> sink) {
     this.action = action;
     this.device = device;
     this.sink = sink;
@@ -114,7 +116,7 @@ final class Answers implements DeviceListener {
                   | InterruptedException
                   | ExecutionException
                   | RuntimeException e) {
-                error(request.ref(), FailureReporter.explain(e));
+                error(request.ref(), action.explain(e));
               } finally {
                 window.release();
               }
@@ -154,7 +156,7 @@ final class Answers implements DeviceListener {
 
   private synchronized void fail(Asked asked, Throwable why) {
     if (unanswered.remove(asked)) {
-      error(asked.request.ref(), FailureReporter.explain(why));
+      error(asked.request.ref(), action.explain(why));
     }
   }
 
@@ -182,7 +184,7 @@ final class Answers implements DeviceListener {
             device.colleagues().notOnStaff(PipeRequest.users(asked.request.add())).join());
       }
     } catch (RuntimeException e) {
-      action.tell("An outcome lacks its details: " + FailureReporter.explain(e));
+      action.tell("An outcome lacks its details: " + action.explain(e));
     }
     return event;
   }
@@ -199,16 +201,18 @@ final class Answers implements DeviceListener {
   }
 
   /** For a request that has had its answer, though its sends may still be pending. */
-  void alsoAwait(BooleanSupplier hasEnded) {
+  public void alsoAwait(BooleanSupplier hasEnded) {
     others.removeIf(BooleanSupplier::getAsBoolean);
     others.add(hasEnded);
   }
 
-  /** Once every request has been served. False if some are still under way after that long. */
-  boolean awaitOutcomes(Duration patience) {
+  /**
+   * Once every request has been served. False if some are still under way after the caller's
+   * patience.
+   */
+  public boolean awaitOutcomes() {
     List.copyOf(beingServed).forEach(it -> it.handle((_, _) -> true).join());
-    return Waiting.until(
-        patience,
+    return action.waitsUntil(
         () -> {
           others.removeIf(BooleanSupplier::getAsBoolean);
           return unanswered.isEmpty() && others.isEmpty();
@@ -221,7 +225,7 @@ final class Answers implements DeviceListener {
    *
    * @return whether any outcome was pending
    */
-  synchronized boolean end(@Nullable String trouble) {
+  public synchronized boolean end(@Nullable String trouble) {
     for (Asked asked : List.copyOf(unanswered)) {
       CompletableFuture<Outcome> settled = asked.send.settled();
       if (settled.isCompletedExceptionally() && !action.hasStopped()) {

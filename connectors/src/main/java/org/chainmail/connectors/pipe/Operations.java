@@ -1,6 +1,6 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
-import static org.chainmail.cli.PipeRequest.required;
+import static org.chainmail.connectors.pipe.PipeRequest.required;
 
 import java.io.IOException;
 import java.util.List;
@@ -15,9 +15,16 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Patience;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
-import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.BoardNotices;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Messages;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.TypedPaths;
 
@@ -26,8 +33,8 @@ import org.chainmail.wire.TypedPaths;
  * which no request holds up: messages and changes go straight to the device's queue, and the others
  * are served on threads of their own.
  */
-final class Operations {
-  private final DeviceAction action;
+public final class Operations {
+  private final Caller action;
   private final Device device;
   private final Answers answers;
   private final PipeOrders orders;
@@ -45,7 +52,7 @@ final class Operations {
   /** Newcomers may have nobody else to get their keys from. */
   private boolean hasSeated;
 
-  Operations(DeviceAction action, Device device, Answers answers) {
+  public Operations(Caller action, Device device, Answers answers) {
     this.action = action;
     this.device = device;
     this.answers = answers;
@@ -55,24 +62,24 @@ final class Operations {
   }
 
   /** One JSON object. This waits only while too many requests are unanswered. */
-  void take(String json) throws InterruptedException {
+  public void take(String json) throws InterruptedException {
     try {
       take(PipeRequest.parse(json));
     } catch (RuntimeException e) {
-      reject(json, FailureReporter.explain(e));
+      reject(json, action.explain(e));
     }
   }
 
   /** For a request that may be cut short or otherwise broken. */
-  void reject(String json, String why) {
+  public void reject(String json, String why) {
     PipeRequest.tagAddressIn(json).ifPresent(orders::onFailedTag);
     answers.error(PipeRequest.refIn(json), why);
   }
 
   /** After the last request. False if something is still pending after the action's patience. */
-  boolean awaitOutcomes() throws InterruptedException, ExecutionException {
-    return answers.awaitOutcomes(action.patience)
-        && (!hasSeated || DeviceAction.finishes(device.handOutKeys(), action.patience));
+  public boolean awaitOutcomes() throws InterruptedException, ExecutionException {
+    return answers.awaitOutcomes()
+        && (!hasSeated || Patience.finishes(device.handOutKeys(), action.patience()));
   }
 
   private void take(PipeRequest request) throws InterruptedException {
@@ -133,7 +140,7 @@ final class Operations {
 
   private void acknowledge(PipeRequest request) throws InterruptedException, ExecutionException {
     Message message = messageIn(request);
-    if (NoticeCommands.isNotice(message)) {
+    if (BoardNotices.isNotice(message)) {
       pager.acknowledge(request, message);
     } else {
       Conversation part = device.conversation(message.conversation());
@@ -158,7 +165,7 @@ final class Operations {
   }
 
   private void list(PipeRequest request) throws InterruptedException, ExecutionException {
-    boolean caughtUp = DeviceAction.finishes(device.refresh(), action.patience);
+    boolean caughtUp = Patience.finishes(device.refresh(), action.patience());
     answers.answer(
         request,
         "list",
@@ -166,7 +173,7 @@ final class Operations {
             .put("caught_up", caughtUp)
             .put(
                 "conversations",
-                device.conversations().get().stream().map(StatusCommand::json).toList()));
+                device.conversations().get().stream().map(Wording::json).toList()));
   }
 
   /** Up to date, and with the changes that were asked for before. */
@@ -174,11 +181,11 @@ final class Operations {
       throws InterruptedException, ExecutionException {
     Conversation named = addresses.existing(request).getLast();
     action.await(named.catchUp());
-    if (!Waiting.until(action.patience, () -> changes.stream().noneMatch(this::isPending))) {
+    if (!action.waitsUntil(() -> changes.stream().noneMatch(this::isPending))) {
       throw new CommandFailure(action.noAnswer() + " An earlier change is still pending.");
     }
     Conversation newest = Successors.onFrom(device, named).getLast();
-    answers.answer(request, "status", StatusCommand.json(newest.summary().get()));
+    answers.answer(request, "status", Wording.json(newest.summary().get()));
   }
 
   private boolean isPending(SendId send) {

@@ -1,10 +1,11 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.util.List;
 import org.chainmail.client.Status;
+import org.chainmail.connectors.text.Wording;
 import org.junit.jupiter.api.Test;
 
 class FollowersWarningsTest {

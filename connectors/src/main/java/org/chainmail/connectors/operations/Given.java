@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.operations;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -17,22 +17,22 @@ import org.chainmail.protocol.ConversationId;
  * What programs have taken in of each part. It counts for what they send, and is never passed off
  * as read by the user. For the device's thread.
  */
-record Given(DeviceCore core) {
+public record Given(DeviceCore core) {
   private static final String NOTE = "cli.given.";
 
-  ReadMark of(ConversationId part) {
+  public ReadMark of(ConversationId part) {
     return noted(NOTE + part);
   }
 
-  void add(ConversationId part, ReadMark more) {
+  public void add(ConversationId part, ReadMark more) {
     addToNote(NOTE + part, more);
   }
 
-  ReadMark noted(String name) {
+  public ReadMark noted(String name) {
     return core.note(name).map(ReadMark::decode).orElse(ReadMark.NONE);
   }
 
-  void addToNote(String name, ReadMark more) {
+  public void addToNote(String name, ReadMark more) {
     ReadMark before = noted(name);
     ReadMark after = before.plus(more);
     if (!after.equals(before)) {
@@ -46,7 +46,7 @@ record Given(DeviceCore core) {
    *
    * @param seen how far a program says that it has read
    */
-  Optional<Condition> knownPatient(ConversationId newest, Optional<Place> seen) {
+  public Optional<Condition> knownPatient(ConversationId newest, Optional<Place> seen) {
     ConversationCore ward = core.conversation(newest);
     Optional<Patient> now = ward.summary().map(Summary::title).flatMap(Patient::inTitle);
     if (now.isEmpty()) {

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -14,6 +14,12 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.content.Reading;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Playback;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.text.JsonObject;
+import org.chainmail.connectors.text.MessageLines;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -24,7 +30,7 @@ import org.chainmail.protocol.UserId;
 final class PipeFollow {
   private static final Duration QUIET_WAIT = Duration.ofSeconds(15);
 
-  private final DeviceAction action;
+  private final Caller action;
   private final Device device;
   private final Answers output;
   private final PipeOrders orders;
@@ -34,8 +40,7 @@ final class PipeFollow {
   private final Set<ConversationId> awaited = ConcurrentHashMap.newKeySet();
   private final Set<ConversationId> overtaken = ConcurrentHashMap.newKeySet();
 
-  PipeFollow(
-      DeviceAction action, Device device, Answers output, PipeOrders orders, PipeRequest request) {
+  PipeFollow(Caller action, Device device, Answers output, PipeOrders orders, PipeRequest request) {
     this.action = action;
     this.device = device;
     this.output = output;
@@ -115,7 +120,7 @@ final class PipeFollow {
       // In the oldest part, a position from a later one repeats messages but skips none.
       follow(addresses.onceWrittenTo(role).getFirst(), request.from());
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
-      output.error(request.ref(), FailureReporter.explain(e));
+      output.error(request.ref(), action.explain(e));
     }
   }
 
@@ -166,7 +171,7 @@ final class PipeFollow {
           });
       end(conversation, "TAMPER ALARM: the conversation is forked, and so frozen.");
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
-      end(conversation, FailureReporter.explain(e));
+      end(conversation, action.explain(e));
     }
   }
 

@@ -1,6 +1,6 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
-import static org.chainmail.cli.PipeRequest.required;
+import static org.chainmail.connectors.pipe.PipeRequest.required;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -19,32 +19,38 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;
 import org.chainmail.client.people.TeamCall;
-import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.Attention;
+import org.chainmail.connectors.operations.BoardNotices;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.Messages;
+import org.chainmail.connectors.operations.Successors;
+import org.chainmail.connectors.operations.TeamCalling;
+import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.UserId;
 
 /** Serves a pipe's requests about reaching people, and about being left in peace. */
-record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses, Answers answers) {
+record PagerRequests(Caller action, Device device, PipeAddresses addresses, Answers answers) {
   private static final Duration LONGEST_WATCH = Duration.ofHours(1);
 
   void mute(PipeRequest request, boolean muted) throws InterruptedException, ExecutionException {
     Conversation conversation = addresses.existing(request).getLast();
-    if (DeviceAction.stored(conversation).isEmpty()) {
+    if (Successors.stored(conversation).isEmpty()) {
       action.await(conversation.catchUp());
     }
     action.await(conversation.setMuted(muted));
-    answers.answer(request, "muted", AttentionCommands.json(conversation.id(), muted));
+    answers.answer(request, "muted", Attention.json(conversation.id(), muted));
   }
 
   void goOffDuty(PipeRequest request) throws IOException, InterruptedException, ExecutionException {
-    Instant until = AttentionCommands.timeIn(required(request.until(), "until"));
+    Instant until = Attention.timeIn(required(request.until(), "until"));
     Optional<UserId> cover = Optional.ofNullable(request.cover()).map(UserId::typed);
     action.await(device.goOffDuty(until, cover));
-    answers.answer(request, "duty", AttentionCommands.json(device.user(), device.absence().get()));
+    answers.answer(request, "duty", Attention.json(device.user(), device.absence().get()));
   }
 
   void comeOnDuty(PipeRequest request) throws InterruptedException, ExecutionException {
     action.await(device.comeOnDuty());
-    answers.answer(request, "duty", AttentionCommands.json(device.user(), Optional.empty()));
+    answers.answer(request, "duty", Attention.json(device.user(), Optional.empty()));
   }
 
   /** {@code changed} completes once the changes that were asked for before have ended. */
@@ -53,9 +59,7 @@ record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses
     UserId user = UserId.typed(required(request.user(), "user"));
     changed.get();
     answers.answer(
-        request,
-        "duty",
-        AttentionCommands.json(user, AttentionCommands.absenceOf(action, device, user)));
+        request, "duty", Attention.json(user, Attention.absenceOf(action, device, user)));
   }
 
   void showReached(PipeRequest request) throws InterruptedException, ExecutionException {
@@ -70,9 +74,9 @@ record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses
   Answers.Work callTeam(PipeRequest request) {
     Content words = Content.of(required(request.text(), "text"));
     List<String> roles = required(request.roles(), "roles");
-    List<SendId> places = TeamCallCommand.keepPlaces(device, roles);
+    List<SendId> places = TeamCalling.keepPlaces(device, roles);
     return () ->
-        watch(request, TeamCallCommand.start(action, device, request.id(), roles, words, places));
+        watch(request, TeamCalling.start(action, device, request.id(), roles, words, places));
   }
 
   private void watch(PipeRequest request, SendId id)
@@ -80,13 +84,13 @@ record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses
     Thread.startVirtualThread(
         () -> {
           try {
-            TeamCallCommand.watch(
+            TeamCalling.watch(
                 device,
                 id,
                 LONGEST_WATCH,
-                leg -> answers.answer(request, "team", TeamCallCommand.json(leg)));
+                leg -> answers.answer(request, "team", TeamCalling.json(leg)));
           } catch (InterruptedException | ExecutionException | RuntimeException e) {
-            answers.error(request.ref(), FailureReporter.explain(e));
+            answers.error(request.ref(), action.explain(e));
           }
         });
     BooleanSupplier isSent =
@@ -95,19 +99,18 @@ record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses
                 .flatMap(it -> it.legs().stream())
                 .allMatch(leg -> leg.call().isPresent() || leg.failure().isPresent());
     answers.alsoAwait(isSent);
-    boolean _ = Waiting.until(action.patience, isSent);
+    boolean _ = action.waitsUntil(isSent);
     List<TeamCall.Leg> legs = device.onCall().teamCall(id).get().orElseThrow().legs();
     answers.answer(
         request,
         "team_called",
-        new JsonObject().put("id", id).put("roles", Lists.transform(legs, TeamCallCommand::json)));
+        new JsonObject().put("id", id).put("roles", Lists.transform(legs, TeamCalling::json)));
   }
 
   void postNotice(PipeRequest request) throws InterruptedException, ExecutionException {
     String audience = required(request.audience(), "audience");
-    NoticeCommands.Posted posted =
-        NoticeCommands.post(
-            action, device, audience, request.id(), required(request.text(), "text"));
+    BoardNotices.Posted posted =
+        BoardNotices.post(action, device, audience, request.id(), required(request.text(), "text"));
     answers.alsoAwait(
         () ->
             posted.sends().stream()
@@ -121,7 +124,7 @@ record PagerRequests(DeviceAction action, Device device, PipeAddresses addresses
     answers.answer(
         request,
         "count",
-        NoticeCommands.json(NoticeCommands.count(action, device, audience, request.id())));
+        BoardNotices.json(BoardNotices.count(action, device, audience, request.id())));
   }
 
   void acknowledge(PipeRequest request, Message notice)

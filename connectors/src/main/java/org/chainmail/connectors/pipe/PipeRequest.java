@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.content.Patient;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Messages;
 import org.chainmail.device.queue.Address;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
@@ -164,7 +166,7 @@ record PipeRequest(
   }
 
   Optional<Patient> about() {
-    return PatientOptions.of(patient, patientNumber);
+    return Messages.patient(patient, patientNumber);
   }
 
   static <T> T required(@Nullable T value, String field) {

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +13,8 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
+import org.chainmail.connectors.operations.Given;
+import org.chainmail.connectors.operations.Playback;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.pipe;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +13,8 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.UnsentChange;
-import org.chainmail.cluster.Waiting;
+import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.Successors;
 import org.chainmail.device.queue.Address;
 import org.chainmail.device.wards.OnCallRoles;
 import org.chainmail.protocol.ConversationId;
@@ -26,11 +27,11 @@ import org.chainmail.protocol.UserId;
 final class PipeAddresses {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
 
-  private final DeviceAction action;
+  private final Caller action;
   private final Device device;
   private final Map<String, UserId> roles = new ConcurrentHashMap<>();
 
-  PipeAddresses(DeviceAction action, Device device) {
+  PipeAddresses(Caller action, Device device) {
     this.action = action;
     this.device = device;
   }
@@ -44,8 +45,7 @@ final class PipeAddresses {
     if (device.onCall().ownWith(role).get().isEmpty()) {
       // An earlier request, or another of the user's devices, may have written to it.
       boolean _ =
-          Waiting.until(
-              action.patience,
+          action.waitsUntil(
               () -> !device.thread().call(core -> core.requests().holdsUp(address)).join());
       action.await(device.catchUp());
     }

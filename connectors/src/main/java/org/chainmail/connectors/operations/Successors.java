@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.operations;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -19,12 +19,12 @@ import org.chainmail.protocol.UserId;
  * Which conversations continue which. Anyone can cite a predecessor, so a citation counts only if
  * that conversation has stopped and one of its admins made it, or if it follows a restore.
  */
-final class Successors {
+public final class Successors {
   private final Device device;
   private final Map<ConversationId, Summary> predecessors = new HashMap<>();
   private final Map<ConversationId, List<Summary>> successors = new HashMap<>();
 
-  Successors(Device device, List<Summary> all) {
+  public Successors(Device device, List<Summary> all) {
     this.device = device;
     Map<ConversationId, Summary> stopped = new HashMap<>();
     all.stream()
@@ -48,17 +48,17 @@ final class Successors {
   }
 
   /** The conversation, and those that it leads on to after restores, the newest last. */
-  static List<Conversation> onFrom(Device device, Conversation first) {
+  public static List<Conversation> onFrom(Device device, Conversation first) {
     return Stream.iterate(
             Optional.of(first),
             Optional::isPresent,
-            last -> last.flatMap(DeviceAction::stored).flatMap(Summary::successor).map(first::part))
+            last -> last.flatMap(Successors::stored).flatMap(Summary::successor).map(first::part))
         .map(Optional::orElseThrow)
         .toList();
   }
 
   /** Every part of the history that restores have divided, the oldest first. */
-  static List<Conversation> partsOf(Device device, Conversation any) {
+  public static List<Conversation> partsOf(Device device, Conversation any) {
     return Stream.iterate(
             Optional.of(onFrom(device, any).getLast()),
             Optional::isPresent,
@@ -69,30 +69,26 @@ final class Successors {
   }
 
   /** The restored conversation that leads on to this one, if the device has it. */
-  static Optional<Conversation> before(Device device, Conversation next) {
-    return DeviceAction.stored(next)
+  public static Optional<Conversation> before(Device device, Conversation next) {
+    return stored(next)
         .flatMap(summary -> summary.charter().restored())
         .map(restored -> next.part(restored.predecessor()))
-        .filter(
-            old ->
-                DeviceAction.stored(old)
-                    .flatMap(Summary::successor)
-                    .equals(Optional.of(next.id())));
+        .filter(old -> stored(old).flatMap(Summary::successor).equals(Optional.of(next.id())));
   }
 
   /** Where a reader goes on who has been given this part through an index. */
-  static Optional<ConversationId> after(Device device, ConversationId part, long given) {
+  public static Optional<ConversationId> after(Device device, ConversationId part, long given) {
     return device.thread().call(core -> core.conversation(part).history().partAfter(given)).join();
   }
 
   /** Whether no earlier part leads to this one, or is on its way. */
-  static boolean isFirst(Device device, ConversationId part) {
+  public static boolean isFirst(Device device, ConversationId part) {
     return device.thread().call(core -> core.conversation(part).history().isFirstPart()).join();
   }
 
   /** A warning, if this part continues one that the device has not got to its end. */
-  static Optional<String> gapBefore(Device device, Conversation part) {
-    return DeviceAction.stored(part)
+  public static Optional<String> gapBefore(Device device, Conversation part) {
+    return stored(part)
         .filter(_ -> before(device, part).isEmpty())
         .flatMap(summary -> summary.charter().restored())
         .map(
@@ -101,24 +97,16 @@ final class Successors {
                     .formatted(restored.predecessor()));
   }
 
-  /** Warns of whatever is wrong with these parts of a ward, and gives the worst exit status. */
-  static int conclude(DeviceAction action, List<Conversation> parts, int exitStatus) {
-    for (Conversation part : parts) {
-      exitStatus = Math.max(exitStatus, action.concludeShowing(part, exitStatus));
-    }
-    return exitStatus;
-  }
-
-  static boolean isStopped(Summary summary) {
+  public static boolean isStopped(Summary summary) {
     return summary.status().isStopped();
   }
 
-  List<Summary> of(Summary old) {
+  public List<Summary> of(Summary old) {
     return successors.getOrDefault(old.id(), List.of());
   }
 
   /** Whether the user is out of this successor, and in another of the same conversation. */
-  static boolean isRetired(Summary next, List<Summary> all, UserId user) {
+  public static boolean isRetired(Summary next, List<Summary> all, UserId user) {
     Optional<ConversationId> old = next.predecessor().map(Control.Predecessor::conversation);
     return old.isPresent()
         && !next.members().containsKey(user)
@@ -127,7 +115,7 @@ final class Successors {
             .anyMatch(other -> other.members().containsKey(user));
   }
 
-  Optional<Summary> predecessorOf(Summary next) {
+  public Optional<Summary> predecessorOf(Summary next) {
     return Optional.ofNullable(predecessors.get(next.id()));
   }
 
@@ -140,7 +128,7 @@ final class Successors {
   /**
    * As {@link #onFrom}, with each part caught up, since that is how a device learns of the next.
    */
-  static List<Conversation> fetchedOnFrom(DeviceAction action, Device device, Conversation named)
+  public static List<Conversation> fetchedOnFrom(Caller action, Device device, Conversation named)
       throws InterruptedException, ExecutionException {
     List<Conversation> parts = List.of(named);
     Conversation fetched = null;
@@ -150,5 +138,14 @@ final class Successors {
       parts = onFrom(device, named);
     }
     return parts;
+  }
+
+  /** Empty if the device has not heard of the conversation. */
+  public static Optional<Summary> stored(Conversation conversation) {
+    return conversation
+        .summary()
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .join();
   }
 }

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.text;
 
 import com.google.common.base.Joiner;
 import java.time.Instant;
@@ -21,10 +21,10 @@ import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.protocol.UserId;
 
 /** One verified entry as a line of output. */
-final class MessageLines {
+public final class MessageLines {
   private MessageLines() {}
 
-  static String line(Item item, Annotations annotations) {
+  public static String line(Item item, Annotations annotations) {
     return switch (item) {
       case Message message ->
           message.index()
@@ -58,7 +58,7 @@ final class MessageLines {
     return users.isEmpty() ? "" : " [for " + Joiner.on(", ").join(users) + "]";
   }
 
-  static JsonObject json(Message written, Annotations annotations) {
+  public static JsonObject json(Message written, Annotations annotations) {
     Message message = annotations.completed(written);
     Optional<Content> content = message.content();
     Optional<Citation> cites = content.flatMap(Content::cites);

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.chainmail.cli;
+package org.chainmail.connectors.operations;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
@@ -24,6 +24,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Patience;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
@@ -31,6 +32,7 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Pages;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
+import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 
@@ -38,12 +40,12 @@ import org.chainmail.protocol.Limits;
  * Goes through a conversation from an index on, as it grows. As a listener it only wakes the
  * printing thread: the device's own must never wait for a terminal.
  */
-final class Playback implements DeviceListener {
+public final class Playback implements DeviceListener {
   private static final Duration WAKE_INTERVAL = Duration.ofSeconds(1);
 
   private static final int FAILURES_BEFORE_WARNING = 5;
 
-  private final DeviceAction action;
+  private final Caller action;
   private final Device device;
   private final Conversation conversation;
   private final Reading reading;
@@ -61,12 +63,8 @@ final class Playback implements DeviceListener {
   /** Printed, and not yet given in a mark, since a read failed half way. */
   private long unmarked;
 
-  Playback(
-      DeviceAction action,
-      Device device,
-      Conversation conversation,
-      Reading reading,
-      boolean following) {
+  public Playback(
+      Caller action, Device device, Conversation conversation, Reading reading, boolean following) {
     this.device = device;
     this.following = following;
     this.action = action;
@@ -75,7 +73,7 @@ final class Playback implements DeviceListener {
     this.reading = reading;
   }
 
-  void startAt(long index) {
+  public void startAt(long index) {
     start = index;
     next = index;
     unmarked = index;
@@ -85,7 +83,7 @@ final class Playback implements DeviceListener {
    * Gives the printer what is new, and says what it was able to read. What came before the start
    * was set aside by choice.
    */
-  ReadMark printNew(BiConsumer<Item, Annotations> printer)
+  public ReadMark printNew(BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
     ReadMark unlocked = persist(() -> printUnlocked(printer));
     return unlocked.plus(persist(() -> printUnprinted(printer)));
@@ -116,7 +114,7 @@ final class Playback implements DeviceListener {
   }
 
   /** Whether the printer was given this message before, without its text. */
-  boolean wasLocked(Item item) {
+  public boolean wasLocked(Item item) {
     return locked.contains(item.index());
   }
 
@@ -140,7 +138,7 @@ final class Playback implements DeviceListener {
     return new ReadMark(Spans.of(unlocked), 0);
   }
 
-  static boolean isLocked(Message message) {
+  public static boolean isLocked(Message message) {
     return message.legibility() == Message.Legibility.AWAITING_KEY;
   }
 
@@ -182,7 +180,7 @@ final class Playback implements DeviceListener {
         }
       }
       next = end;
-      if (action.out().checkError()) {
+      if (action.isUnheard()) {
         throw new CommandFailure("The output was closed or is full, so reading stopped.");
       }
       page = await(coming);
@@ -192,14 +190,14 @@ final class Playback implements DeviceListener {
   private List<Item> await(CompletableFuture<List<Item>> page)
       throws InterruptedException, ExecutionException {
     while (following && action.lastingTrouble().isEmpty()) {
-      if (DeviceAction.finishes(page, WAKE_INTERVAL)) {
+      if (Patience.finishes(page, WAKE_INTERVAL)) {
         return page.get();
       }
     }
     return action.await(page);
   }
 
-  interface Step {
+  public interface Step {
     void run() throws InterruptedException, ExecutionException;
   }
 
@@ -208,7 +206,7 @@ final class Playback implements DeviceListener {
    * a restore, {@code onSuccessor} is told once where it goes on. The rest can still be handed
    * back, so this one is followed further unless that returns false.
    */
-  void follow(Step step, Consumer<String> warn, Predicate<ConversationId> onSuccessor)
+  public void follow(Step step, Consumer<String> warn, Predicate<ConversationId> onSuccessor)
       throws InterruptedException, ExecutionException {
     this.warn = warn;
     boolean wasMember = true;
@@ -253,7 +251,7 @@ final class Playback implements DeviceListener {
   }
 
   /** Empty until all of this part has been printed. */
-  Optional<ConversationId> nextPart() {
+  public Optional<ConversationId> nextPart() {
     return Successors.after(device, conversation.id(), next - 1);
   }
 
@@ -271,7 +269,7 @@ final class Playback implements DeviceListener {
   }
 
   /** False if nothing changed in time. */
-  boolean awaitChange(Duration patience) throws InterruptedException {
+  public boolean awaitChange(Duration patience) throws InterruptedException {
     boolean changed = changes.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
     changes.drainPermits();
     return changed;

@@ -30,7 +30,7 @@ class SweepPaceTest {
       queued += freeAt - now;
       changes++;
       long took = (long) (freeAt - now) + ROUND_TRIP_MILLIS;
-      next.add(now + took + random.nextDouble(pace.longestRestAfter(took) + 1));
+      next.add(now + took + random.nextDouble() * pace.longestRestAfter(took));
     }
 
     assertThat(changes * SERVICE_MILLIS / RUN_MILLIS)

@@ -18,6 +18,8 @@ The figures are from `SweepPaceTest`, a model in which one node's devices all sw
 
 So while a whole hospital sweeps, messages may wait about a fifth of a second longer. That follows only the naming of a keeper, or a restore. A lower priority for these changes at the gateway would remove it.
 
+On a real cluster on a busy machine, in one run, one device seated a keeper in 1,000 wards within 13 s, and removed a leaver from them within 20 s.
+
 A sweep now also counts as done only once its changes have landed. Before, a crash could lose the last ones until the next news.
 
 ## A ward that was founded during a revocation

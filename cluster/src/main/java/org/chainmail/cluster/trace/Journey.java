@@ -78,11 +78,11 @@ public final class Journey {
       Optional.ofNullable(reached.get(write.node())).ifPresent(way::add);
       way.add(write);
     }
-    int due = 0;
+    Step due = Step.ARRIVED;
     for (Stamp stamp : way) {
-      String stage = stamp.step().ordinal() == due ? stageBefore(stamp.step()) : RECOVERY;
+      String stage = stamp.step() == due ? stageBefore(stamp.step()) : RECOVERY;
       passage.then(stage, stamp.node(), Math.min(stamp.micros(), endMicros));
-      due = stamp.step().ordinal() + 1;
+      due = stamp.step().next();
     }
   }
 }

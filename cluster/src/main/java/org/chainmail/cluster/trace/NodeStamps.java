@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages that have been read of one of a node's traces. Thread-safe. */
 public final class NodeStamps {
-  private static final Step[] STEPS = Step.values();
-
   /**
+   * One entry at one step.
+   *
    * @param micros as {@link System#nanoTime} counts here
    * @param recipient for {@link Step#WRITTEN}
    * @param origin for {@link Step#ARRIVED}
@@ -64,8 +64,8 @@ public final class NodeStamps {
       long nowMicros = clock.toLocal(page.getNowNanos()) / 1000;
       int arrivals = 0;
       for (int i = 0; i < page.getKeysCount(); i++) {
-        if (page.getSteps(i) < STEPS.length) {
-          Step step = STEPS[page.getSteps(i)];
+        Step step = Step.of(page.getSteps(i));
+        if (step != null) {
           Origin origin =
               step == Step.ARRIVED
                   ? new Origin(page.getConversations(arrivals), page.getSenders(arrivals++))

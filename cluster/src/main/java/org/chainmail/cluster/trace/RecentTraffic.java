@@ -173,7 +173,7 @@ public final class RecentTraffic {
 
   private static Stopped stopAfter(Stamp last) {
     return new Stopped(
-        Journey.stageBefore(Step.values()[last.step().ordinal() + 1]), last.node(), 0);
+        Journey.stageBefore(Objects.requireNonNull(last.step().next())), last.node(), 0);
   }
 
   /** By their attempts, in the time for which it has every entry. */

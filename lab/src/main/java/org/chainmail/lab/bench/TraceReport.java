@@ -29,7 +29,7 @@ final class TraceReport {
   TraceReport(Tracing.Findings found, Latencies headline) {
     this.found = found;
     this.headline = headline;
-    for (Tracing.Process process : found.processes()) {
+    for (Tracing.Party process : found.processes()) {
       MachineTime time = found.machines().get(process.host());
       if (time != null && time.cores() > 0) {
         timeByProcess.put(process.name(), time);
@@ -120,17 +120,17 @@ final class TraceReport {
 
   /** One row for the machines of each job, or of each mix of jobs. */
   private void addMachines(ArrayNode rows) {
-    Map<InetAddress, List<Tracing.Process>> byHost =
+    Map<InetAddress, List<Tracing.Party>> byHost =
         found.processes().stream()
             .filter(process -> timeByProcess.containsKey(process.name()))
             .collect(
                 Collectors.groupingBy(
-                    Tracing.Process::host, LinkedHashMap::new, Collectors.toList()));
+                    Tracing.Party::host, LinkedHashMap::new, Collectors.toList()));
     Map<String, MachineTime> byJobs = new LinkedHashMap<>();
     byHost.forEach(
         (host, own) ->
             byJobs.merge(
-                own.stream().map(Tracing.Process::job).distinct().collect(Collectors.joining(", ")),
+                own.stream().map(Tracing.Party::job).distinct().collect(Collectors.joining(", ")),
                 found.machines().getOrDefault(host, MachineTime.NONE),
                 MachineTime::beside));
     byJobs.forEach(

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers, during one run, what says where its time went: stamps, bare probes and cores' time. */
 final class Tracing implements Closeable {
   /** A server or a worker. Several may share a host. */
-  record Process(String name, String job, InetAddress host) {}
+  record Party(String name, String job, InetAddress host) {}
 
   /** {@code deliveries} has the quickest first. */
   record Findings(
@@ -43,11 +43,11 @@ final class Tracing implements Closeable {
       long clockErrorMicros,
       List<Prober.Trip> trips,
       int lostProbes,
-      List<Process> processes,
+      List<Party> processes,
       Map<InetAddress, MachineTime> machines) {}
 
   private final Closer parts = Closer.create();
-  private final Map<String, Process> processes = new LinkedHashMap<>();
+  private final Map<String, Party> processes = new LinkedHashMap<>();
   private final StampCollector collector;
   private final Prober.Layout layout;
   private int probePort;
@@ -73,7 +73,7 @@ final class Tracing implements Closeable {
             generators,
             Lists.transform(cluster.gateways(), node -> hostOf(node.name())),
             cluster.awaitReady().getShardsList().stream().map(this::hostsOf).toList(),
-            processes.values().stream().map(Process::host).distinct().toList());
+            processes.values().stream().map(Party::host).distinct().toList());
     this.probePort = probePort;
     if (probePort == 0 && layout.all().equals(List.of(InetAddress.getLoopbackAddress()))) {
       InetSocketAddress here = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -89,7 +89,7 @@ final class Tracing implements Closeable {
       throw new UnknownHostException(host);
     }
     InetAddress address = found.isLoopbackAddress() ? InetAddress.getLoopbackAddress() : found;
-    processes.put(name, new Process(name, job, address));
+    processes.put(name, new Party(name, job, address));
     return address;
   }
 

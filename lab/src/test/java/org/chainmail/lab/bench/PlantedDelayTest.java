@@ -59,7 +59,7 @@ class PlantedDelayTest {
               Stages.IN_ORDER.stream().filter(it -> !it.equals(Journey.RECOVERY)).toList());
       JsonNode worst =
           stages.stream()
-              .max(Comparator.comparing(it -> it.get("last_ms").asDouble()))
+              .max(Comparator.comparingDouble(it -> it.get("last_ms").asDouble()))
               .orElseThrow();
       assertThat(worst.get("stage").asText()).as(stages.toString()).isEqualTo(STAGE);
       assertThat(worst.get("machine").asText()).isEqualTo("n2");

@@ -1,5 +1,6 @@
 package org.chainmail.relay.trace;
 
+import java.util.Objects;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -14,7 +15,6 @@ final class StampRing {
    */
   record Stamp(long key, Step step, long nanos, long recipient, Trace.@Nullable Origin origin) {}
 
-  private static final Step[] STEPS = Step.values();
   private static final int STEP_BITS = 4;
 
   /** The stamp's number from 1 with its step, or 0 while it is written. Then its three words. */
@@ -39,7 +39,7 @@ final class StampRing {
     words.setPlain(WORDS * place + 2, nanos);
     words.setPlain(WORDS * place + 3, recipient);
     origins[place] = origin;
-    words.setRelease(WORDS * place, (number + 1) << STEP_BITS | step.ordinal());
+    words.setRelease(WORDS * place, (number + 1) << STEP_BITS | step.number());
   }
 
   /** The number of the oldest stamp that it holds. */
@@ -60,7 +60,7 @@ final class StampRing {
       Stamp stamp =
           new Stamp(
               words.getPlain(WORDS * place + 1),
-              STEPS[(int) mark & ((1 << STEP_BITS) - 1)],
+              Objects.requireNonNull(Step.of((int) mark & ((1 << STEP_BITS) - 1))),
               words.getPlain(WORDS * place + 2),
               words.getPlain(WORDS * place + 3),
               origins[place]);

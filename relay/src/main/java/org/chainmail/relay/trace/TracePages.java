@@ -48,7 +48,7 @@ public final class TracePages {
         next,
         stamp -> {
           page.addKeys(stamp.key())
-              .addSteps(stamp.step().ordinal())
+              .addSteps(stamp.step().number())
               .addAgeMicros((page.getNowNanos() - stamp.nanos()) / 1000)
               .addRecipients((int) stamp.recipient());
           if (stamp.origin() != null) {

@@ -87,7 +87,7 @@ class TraceTest {
     leaving.run();
 
     assertThat(page(TraceQuery.Of.ALL_ENTRIES, 0).getStepsList())
-        .containsExactly(Step.APPLIED.ordinal(), Step.WITNESSED.ordinal());
+        .containsExactly(Step.APPLIED.number(), Step.WITNESSED.number());
   }
 
   @Test

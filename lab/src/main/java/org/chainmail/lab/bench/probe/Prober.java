@@ -41,6 +41,8 @@ public final class Prober implements Closeable {
       List<InetAddress> all) {}
 
   /**
+   * A probe that came back.
+   *
    * @param raceMicros without the way to the follower's disk, as for an entry that is turned back
    */
   public record Trip(long atMicros, long micros, long raceMicros) {}

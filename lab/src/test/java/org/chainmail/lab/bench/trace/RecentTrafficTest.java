@@ -30,7 +30,7 @@ class RecentTrafficTest {
   @Test
   void slowMessagesOutsideTheSampleAreListedWithWhatHeldThem() {
     PlayedRun run = new PlayedRun(1, WRITING, "n4");
-    for (int i = 0; i < 100; i++) {
+    for (long i = 0; i < 100; i++) {
       run.send(i * TraceKeys.SAMPLE + 1L, SECOND + i * 1_000L, "ada", 0);
     }
     List<Slow> slowest = survey(run, NOW).slowest(10);

@@ -22,5 +22,13 @@ At full size the sample's p50 and p99 were 146 and 2,021 ms, against 142 and 1,8
 - The stamp for the witnesses was first an output of its own at the gate. A test that counts what the gate holds caught that, and it now rides on the first push.
 - Lost races were first put down to the sender's machine. At full size that named idle generators for 61% of the tail. They now go to the shard's leader.
 - The operator's list first dropped repeated pushes node by node. A push that was sent again through another gateway then made a quick message the slowest.
-- Taking off the generator's waits does not rescue a run whose generators are saturated: p99 went from 58 s to 55. Their senders lose races while they are late, and that is left in, since taking it off could hide the relay.
+- Taking off the generator's waits did not rescue a run whose generators were saturated: p99 went from 58 s to 55, because their senders were late within races too. The wait of the frame that leads to each new attempt is now a stage of the generator's.
+  The further races that a late sender loses are left in, since taking them off could hide the relay.
 
+## The cost
+
+**0.7% of the relay's processor time**, by a profile and not by runs with and without it. async-profiler 4.1 sampled three nodes for 50 s of the hospital's mix at about 1,400 messages and 38,000 deliveries a second, on a machine that was overloaded.
+172 of 23,157 samples outside the compiler were in the trace's code, which includes serving `bench` its sample. That is about 0.4 µs a delivery, which at full size would be 0.9% of the relay's 27 cores.
+A profile does not show what the rings' 14 MB cost other code in the processor's caches.
+
+At full size `cluster slowest` took 10 s to read and join 24 nodes' full rings, after the load had ended.

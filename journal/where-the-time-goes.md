@@ -27,6 +27,7 @@ The second delivered all 26.1 million, and its 2.46 million saved messages were 
 ## The table
 
 Of 408,664 traced deliveries. The first two columns are means of the middle tenth and of the slowest 1%. The next three are each machine's mean.
+The generator's lateness within lost races had no stage of its own yet. So some of that row may be the generator's.
 
 | Stage | Typical | Slowest 1% | Half of the machines | 90% | The last | Why the last was last |
 |---|---|---|---|---|---|---|
@@ -68,7 +69,7 @@ Of 408,664 traced deliveries. The first two columns are means of the middle tent
 
 ## What it says
 
-- **The tail is the relay's, and it is waiting, not work.** Without the generator's waits p99 falls by 3%. Messages stood for seconds at turnstiles, on sound gateways too, while no sequencer's queue passed 250 ms and the stores were half idle.
+- **The tail is waiting, not work, and little of it is the generator's.** Without the generator's waits p99 falls by 3%, though that leaves in those within races. Messages stood for seconds at turnstiles, on sound gateways too, while no sequencer's queue passed 250 ms and the stores were half idle.
 - **A slow leader kept its shard.** n3 lost half of its time in both runs, and no leader changed. In the first run the ten slowest messages that `cluster slowest` listed were all of n3's shard, and had stood 15 to 26 s at turnstiles.
   That the second run's turnstiles waited for n3 too, and that losing attempts stood in them, is likely but was not traced.
 - **A typical message spends 46 ms on four hops,** which is the hosts' doing, and 21 in the generator. Of the relay's own stages the witnesses cost most: 18 on the median leader, twice its replication.
@@ -78,6 +79,6 @@ So change how they coordinate first: move a slow leader's shard, and keep a wind
 
 ## What failed, and wrong guesses
 
-- The earlier runs had suggested that the generator made much of the tail. With enough generators it makes 2%.
+- The earlier runs had suggested that the generator made much of the tail. With enough generators its own stages hold 4% of the slowest 1%'s time.
 - A first attempt put the stores on 8 GB disks. They filled while histories were loaded, four nodes stopped as they should, and `bench` waited five minutes before it gave up.
 - Replacing the worst machines would not have helped. Two minutes after the first run, a store that had lost nothing lost 35%, and a gateway that had lost 46% lost 3%.

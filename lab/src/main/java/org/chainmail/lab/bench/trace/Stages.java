@@ -12,6 +12,7 @@ public final class Stages {
   static final String LATE_START = "generator: late start";
   static final String SEALING = "sealing, or behind a send";
   static final String RACES = "lost races";
+  static final String LATE_RACE = "generator: late in races";
   static final String UPLINK = "sender's link";
   static final String LATE_WRITE = "generator: late write";
   static final String TO_RECIPIENT = "to the recipient";
@@ -21,11 +22,11 @@ public final class Stages {
   static final String SHOWING = "verifying and showing";
 
   /** A device with a machine of its own would not have had them. */
-  static final Set<String> GENERATOR_WAITS = Set.of(LATE_START, LATE_WRITE, LATE_READ, LATE_TURN);
+  static final Set<String> GENERATOR_WAITS = Set.of(LATE_START, LATE_RACE, LATE_WRITE, LATE_READ, LATE_TURN);
 
   public static final List<String> IN_ORDER =
       Stream.of(
-              Stream.of(LATE_START, SEALING, RACES, UPLINK, LATE_WRITE),
+              Stream.of(LATE_START, SEALING, RACES, LATE_RACE, UPLINK, LATE_WRITE),
               Arrays.stream(Step.values()).map(Journey::stageBefore),
               Stream.of(Journey.RECOVERY, TO_RECIPIENT, LATE_READ, DOWNLINK, LATE_TURN, SHOWING))
           .flatMap(some -> some)

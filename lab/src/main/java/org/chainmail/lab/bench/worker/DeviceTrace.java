@@ -36,6 +36,8 @@ final class DeviceTrace {
   /** With a seq for an entry that is being sent, and with an index for one that has come. */
   private record Numbered(ConversationId conversation, long number) {}
 
+  private record FirstAttempt(long leftMicros, long heldUpMicros) {}
+
   /** One send, from its call until it has settled. */
   final class Sending {
     private long begunMicros;
@@ -59,7 +61,7 @@ final class DeviceTrace {
                 .build());
       }
       if (--unsettled == 0) {
-        firstLeftMicros = null;
+        firstAttempts = null;
         hasSampledAttempt = false;
       }
     }
@@ -70,9 +72,18 @@ final class DeviceTrace {
   private final WorkerContext stage;
   private final EmulatedLink link;
   private final LoopWatch watch;
-  private @Nullable LinkedHashMap<Numbered, Long> firstLeftMicros;
+  private @Nullable LinkedHashMap<Numbered, FirstAttempt> firstAttempts;
   private @Nullable Map<Numbered, TracedDelivery.Builder> unshown;
   private int unsettled;
+
+  /** The latest unbroken time in which frames were due and waited for the device's thread. */
+  private long waitFromMicros;
+
+  private long waitUntilMicros;
+
+  /** Over all its runs, the waits that came last before each. Other waits may have held nothing up. */
+  private long heldUpMicros;
+
   private boolean hasSampledAttempt;
 
   DeviceTrace(int device, WorkerContext stage, EmulatedLink link, LoopWatch watch) {
@@ -95,16 +106,18 @@ final class DeviceTrace {
       throw new IllegalStateException("the library wrote a frame that does not parse", e);
     }
     long now = stage.clock.nowMicros();
+    heldUpMicros += Math.max(0, waitUntilMicros - waitFromMicros);
+    waitFromMicros = waitUntilMicros;
     ChannelPromise written = promise;
     for (ByteString entry : run.getEntriesList()) {
       ByteBuffer bytes = entry.asReadOnlyByteBuffer().slice();
-      long first =
+      FirstAttempt first =
           firstLeft(
               new Numbered(Protos.conversation(run.getConversation()), bytes.getLong(SEQ_AT)), now);
       long key = TraceKeys.of(entry);
       if (TraceKeys.isSampled(key)) {
         hasSampledAttempt = true;
-        var attempt = TracedAttempt.newBuilder().setKey(key).setFirstLeft(first).setLeft(now);
+        var attempt = TracedAttempt.newBuilder().setKey(key).setFirstLeft(first.leftMicros).setHeldUp(heldUpMicros - first.heldUpMicros).setLeft(now);
         link.onNextUp(dueNanos -> attempt.setDue(stage.clock.microsAt(dueNanos)));
         written = written.unvoid();
         written.addListener(
@@ -114,13 +127,22 @@ final class DeviceTrace {
     return written;
   }
 
-  private long firstLeft(Numbered entry, long nowMicros) {
-    if (firstLeftMicros == null) {
-      firstLeftMicros = new LinkedHashMap<>(2);
-    } else if (firstLeftMicros.size() == MOST_REMEMBERED) {
-      firstLeftMicros.pollFirstEntry();
+  private FirstAttempt firstLeft(Numbered entry, long nowMicros) {
+    if (firstAttempts == null) {
+      firstAttempts = new LinkedHashMap<>(2);
+    } else if (firstAttempts.size() == MOST_REMEMBERED) {
+      firstAttempts.pollFirstEntry();
     }
-    return firstLeftMicros.computeIfAbsent(entry, _ -> nowMicros);
+    return firstAttempts.computeIfAbsent(entry, _ -> new FirstAttempt(nowMicros, heldUpMicros));
+  }
+
+  /** The device is given a frame of the relay's, which its link let out at that time. */
+  void onFrame(long dueNanos) {
+    if (unsettled > 0) {
+      long due = stage.clock.microsAt(dueNanos);
+      waitFromMicros = due > waitUntilMicros ? due : waitFromMicros;
+      waitUntilMicros = stage.clock.nowMicros();
+    }
   }
 
   /** Call it as the frame is read. The result is to be run as the device is given it. */

@@ -93,17 +93,18 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
             : kind == RelayFrame.SHORT_PUSH_FIELD_NUMBER
                 ? shared.expand(content, expander)
                 : shared.share(content);
+    long dueNanos = actor.link.lastDueDownNanos();
     if (expander != null && whole.isSampled()) {
       Runnable noteHanded = actor.trace.onRead(whole.bytes);
       return () -> {
         noteHanded.run();
-        onFrame(whole);
+        onFrame(whole, dueNanos);
       };
     }
-    return () -> onFrame(whole);
+    return () -> onFrame(whole, dueNanos);
   }
 
-  private void onFrame(SharedFrames.Frame frame) {
+  private void onFrame(SharedFrames.Frame frame, long dueNanos) {
     Runnable passToCore =
         () -> {
           reachedCore = true;
@@ -111,6 +112,7 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
         };
     if (server == ServerRole.RELAY) {
       sparedCore = true;
+      actor.trace.onFrame(dueNanos);
       actor.onRelayFrame(frame, passToCore);
     } else {
       passToCore.run();

@@ -22,7 +22,8 @@ At full size the sample's p50 and p99 were 146 and 2,021 ms, against 142 and 1,8
 - The stamp for the witnesses was first an output of its own at the gate. A test that counts what the gate holds caught that, and it now rides on the first push.
 - Lost races were first put down to the sender's machine. At full size that named idle generators for 61% of the tail. They now go to the shard's leader.
 - The operator's list first dropped repeated pushes node by node. A push that was sent again through another gateway then made a quick message the slowest.
-- Taking off the generator's waits did not rescue a run whose generators were saturated: p99 went from 58 s to 55, because their senders were late within races too. The wait of the frame that leads to each new attempt is now a stage of the generator's.
+- Taking off the generator's waits did not rescue a run whose generators were saturated: p99 went from 58 s to 55, because their senders were late within races too. The wait of the frames that lead to each new attempt is now a stage of the generator's.
+  With one starved generator thread, the last frame's wait alone moved 2% of the races' time to it, and the whole spell before the attempt 70%.
   The further races that a late sender loses are left in, since taking them off could hide the relay.
 
 ## The cost

@@ -359,6 +359,9 @@ class RelayNodeTest {
   void devicesCannotOperateAndOperatorsCannotRead() throws Exception {
     var command = frame().setClusterCommand(ByteString.EMPTY);
     assertThat(alice.ask(command).getFailure().getReason()).isEqualTo(Reason.FORBIDDEN);
+    var trace = frame().setTraceQuery(ByteString.EMPTY);
+    assertThat(alice.ask(trace).getFailure().getReason()).isEqualTo(Reason.FORBIDDEN);
+    assertThat(operator.ask(trace).hasClusterReply()).isTrue();
     assertThat(operator.ask(read(0)).getFailure().getReason()).isEqualTo(Reason.FORBIDDEN);
   }
 

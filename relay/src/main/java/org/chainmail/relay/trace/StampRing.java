@@ -1,7 +1,7 @@
 package org.chainmail.relay.trace;
 
-import java.util.Objects;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;

@@ -22,7 +22,8 @@ public final class Stages {
   static final String SHOWING = "verifying and showing";
 
   /** A device with a machine of its own would not have had them. */
-  static final Set<String> GENERATOR_WAITS = Set.of(LATE_START, LATE_RACE, LATE_WRITE, LATE_READ, LATE_TURN);
+  static final Set<String> GENERATOR_WAITS =
+      Set.of(LATE_START, LATE_RACE, LATE_WRITE, LATE_READ, LATE_TURN);
 
   public static final List<String> IN_ORDER =
       Stream.of(

@@ -94,7 +94,7 @@ public final class TraceJoin {
                 before(read, Math.min(send.getBegun(), left.getFirstLeft())))
             .then(Stages.SEALING, from, before(read, left.getFirstLeft()))
             .then(Stages.RACES, from, before(read, left.getLeft() - left.getHeldUp()))
-.then(Stages.LATE_RACE, from, before(read, left.getLeft()))
+            .then(Stages.LATE_RACE, from, before(read, left.getLeft()))
             .then(Stages.UPLINK, from, before(read, Math.min(left.getDue(), left.getSent())))
             .then(Stages.LATE_WRITE, from, before(read, left.getSent()));
     Stamp write = writeOf(delivery);

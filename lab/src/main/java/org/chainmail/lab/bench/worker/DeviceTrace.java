@@ -81,7 +81,9 @@ final class DeviceTrace {
 
   private long waitUntilMicros;
 
-  /** Over all its runs, the waits that came last before each. Other waits may have held nothing up. */
+  /**
+   * Over all its runs, the waits that came last before each. Other waits may have held nothing up.
+   */
   private long heldUpMicros;
 
   private boolean hasSampledAttempt;
@@ -117,7 +119,12 @@ final class DeviceTrace {
       long key = TraceKeys.of(entry);
       if (TraceKeys.isSampled(key)) {
         hasSampledAttempt = true;
-        var attempt = TracedAttempt.newBuilder().setKey(key).setFirstLeft(first.leftMicros).setHeldUp(heldUpMicros - first.heldUpMicros).setLeft(now);
+        var attempt =
+            TracedAttempt.newBuilder()
+                .setKey(key)
+                .setFirstLeft(first.leftMicros)
+                .setHeldUp(heldUpMicros - first.heldUpMicros)
+                .setLeft(now);
         link.onNextUp(dueNanos -> attempt.setDue(stage.clock.microsAt(dueNanos)));
         written = written.unvoid();
         written.addListener(

@@ -99,11 +99,18 @@ final class PlayedRun {
     String from = any(WORKERS);
     machine = from;
     int number = sends++;
-    logOf(from).addSends(TracedSend.newBuilder().setNumber(number).setBegun(pass(Stages.LATE_START, from)));
+    logOf(from)
+        .addSends(
+            TracedSend.newBuilder().setNumber(number).setBegun(pass(Stages.LATE_START, from)));
     long firstLeft = pass(Stages.SEALING, from);
     long offered = pass(Stages.RACES, from);
-    logOf(from).addAttempts(TracedAttempt.newBuilder().setKey(key).setFirstLeft(firstLeft)
-    .setLeft(pass(Stages.LATE_RACE, from)).setHeldUp(nowMicros - offered)
+    logOf(from)
+        .addAttempts(
+            TracedAttempt.newBuilder()
+                .setKey(key)
+                .setFirstLeft(firstLeft)
+                .setLeft(pass(Stages.LATE_RACE, from))
+                .setHeldUp(nowMicros - offered)
                 .setDue(pass(Stages.UPLINK, from))
                 .setSent(pass(Stages.LATE_WRITE, from)));
     attempt(key, nowMicros, sender, conversation);

@@ -48,6 +48,7 @@ record Dispatcher(DeviceParts parts)
         }
         parts.levels.onPush(frame.getDirectory().getRevocationsList());
         parts.decrees.learn(frame.getDirectory());
+        parts.serviceAccounts.learn(frame.getDirectory());
         parts.attention.onPush(frame.getDirectory());
         parts.revocationWatch.onPush(frame.getDirectory());
       }

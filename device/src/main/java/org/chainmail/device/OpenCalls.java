@@ -223,7 +223,6 @@ final class OpenCalls implements Wakes.Statements {
     if (isOld(fresh)) {
       return;
     }
-    parts.directory.refreshServices();
     List<Watched> all = new ArrayList<>(stored(parts.store));
     all.removeIf(it -> it.place.equals(fresh.place) || isOld(it));
     List<Watched> alike = all.stream().filter(it -> it.own == own).toList();
@@ -316,9 +315,6 @@ final class OpenCalls implements Wakes.Statements {
 
   /** Empty if this device has nothing to say of it, now or later. */
   private Wake state(Watched watched) {
-    if (watched.own) {
-      parts.directory.refreshServices();
-    }
     long ageMillis = Math.max(0, now() - watched.sinceMillis);
     Wake last = lastStated.get(watched.place);
     if (last != null) {

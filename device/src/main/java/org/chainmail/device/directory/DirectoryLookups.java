@@ -34,8 +34,6 @@ import org.chainmail.wire.relay.RelayFrame;
 public final class DirectoryLookups {
   private static final int USERS_IN_A_PAGE = 1024;
 
-  private static final long SERVICES_FRESH_MILLIS = 10_000;
-
   /** Even if each has as many devices as anyone may. */
   private static final int SURELY_FITTING_USERS = 128;
 
@@ -56,7 +54,6 @@ public final class DirectoryLookups {
   private Consumer<UserId> onRevoked = _ -> {};
   private Optional<UserId> keeperWithDevice = Optional.empty();
   private long revocationsSeen;
-  private long askedAtMillis;
 
   public DirectoryLookups(
       Steps steps,
@@ -101,13 +98,6 @@ public final class DirectoryLookups {
   /** The service accounts among the users whom {@link #lookUp} has been asked about. */
   public Collection<Listing> services() {
     return Collections.unmodifiableCollection(services.values());
-  }
-
-  /** Any lookup brings the list of services up to date, and nothing else tells of a change. */
-  public void refreshServices() {
-    if (steps.nowMillis() - askedAtMillis > SERVICES_FRESH_MILLIS) {
-      lookUp(Set.of(), _ -> {});
-    }
   }
 
   /** Adds a listener, which hears whose each revocation is. */
@@ -193,7 +183,6 @@ public final class DirectoryLookups {
             .setTakesArchives(revocations.takesArchives())
             .setServices(accounts.digest())
             .setDecrees(withDecrees);
-    askedAtMillis = steps.nowMillis();
     users.forEach(user -> lookup.addUsers(user.name()));
     return requests.ask(
         Requests.NO_SHARD,
@@ -218,9 +207,7 @@ public final class DirectoryLookups {
     }
     decrees.missIn(directory, users, withDecrees);
     decrees.learn(directory);
-    if (directory.hasServices()) {
-      accounts.learn(directory.getServices().getListingsList());
-    }
+    accounts.learn(directory);
     List<Certificate> devices =
         certified(directory).stream().filter(device -> users.contains(device.subject())).toList();
     if (keeper().filter(users::contains).isPresent()) {

@@ -14,11 +14,12 @@ import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Directory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The hospital's service accounts, by the authority's signed listings. A look-up names the list
- * that the device holds, and the node sends its own only if that differs.
+ * that the device holds, and the node sends its own only if that differs. A change is pushed.
  */
 public final class ServiceAccounts {
   private static final String NOTE = "services";
@@ -61,7 +62,11 @@ public final class ServiceAccounts {
     return held().digest;
   }
 
-  void learn(List<ByteString> listings) {
+  public void learn(Directory news) {
+    if (!news.hasServices()) {
+      return;
+    }
+    List<ByteString> listings = news.getServices().getListingsList();
     Held told =
         Held.of(
             steps

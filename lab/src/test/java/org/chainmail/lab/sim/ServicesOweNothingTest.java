@@ -68,7 +68,9 @@ class ServicesOweNothingTest extends RestorableWard {
     site.authority().markService(nurse.user(), true);
     world.runFor(Duration.ofMinutes(2));
 
-    assertThat(stateOf(call, sister).named()).containsExactly(doctor.user(), lab.user());
+    for (SimulatedDevice device : List.of(sister, doctor)) {
+      assertThat(stateOf(call, device).named()).containsExactly(doctor.user(), lab.user());
+    }
   }
 
   @Test

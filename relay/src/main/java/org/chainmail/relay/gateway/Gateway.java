@@ -127,6 +127,7 @@ public final class Gateway implements Gate {
     mirror.directory().activeLevel().beforeRise(this::beforeRise);
     mirror.onCertified(this::tellOfNewDevice);
     mirror.directory().decrees().onNews(this::tell);
+    mirror.directory().onServices(news -> tell(news, _ -> true));
     mirror
         .directory()
         .attentions()

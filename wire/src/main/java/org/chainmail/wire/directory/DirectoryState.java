@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
@@ -75,6 +76,7 @@ public final class DirectoryState {
   private final ActiveLevel level = new ActiveLevel();
   private volatile Phones phones = new Phones();
   private final Attentions attentions = new Attentions();
+  private volatile Consumer<Directory> onServices = _ -> {};
 
   /** Present if a whole copy of the revocations shows a level that is below the floor. */
   public Optional<String> whyLevelIsTooLow() {
@@ -401,7 +403,9 @@ public final class DirectoryState {
               untied ->
                   boundAt.computeIfPresent(untied, (_, at) -> Math.max(at, change.getSerial())));
     }
+    long services = staff.servicesDigest();
     change.getListingsList().forEach(staff::list);
+    tellOfServicesUnless(services);
     change.getCertificatesList().forEach(this::add);
     if (change.getLeft()) {
       staff.markLeft(new UserId(change.getUninvited(0)));
@@ -428,6 +432,17 @@ public final class DirectoryState {
     return made;
   }
 
+  /** The listener hears what every device should be told when the list of services changes. */
+  public void onServices(Consumer<Directory> listener) {
+    onServices = listener;
+  }
+
+  private void tellOfServicesUnless(long digest) {
+    staff
+        .servicesUnless(digest)
+        .ifPresent(list -> onServices.accept(Directory.newBuilder().setServices(list).build()));
+  }
+
   /** Shuts a certificate out before its revocation has a place in the list. False if it was. */
   boolean bar(Revocation revocation) {
     return revoked.putIfAbsent(revocation.certificate(), revocation.encode()) == null;
@@ -450,7 +465,9 @@ public final class DirectoryState {
     handedBack.addAll(other.handedBack);
     other.decrees.onNews(decrees.listener());
     phones = other.phones;
+    long services = staff.servicesDigest();
     staff = other.staff;
+    tellOfServicesUnless(services);
     decrees = other.decrees;
     decreed = other.decreed;
     relisted.addAll(other.relisted);

@@ -90,6 +90,10 @@ public final class Staff {
     return Iterables.transform(byLogin.tailMap(login, false).values(), Indexed::member);
   }
 
+  long servicesDigest() {
+    return serviceList.digest;
+  }
+
   /** Empty if the digest is that of the present list. */
   Optional<Directory.Services> servicesUnless(long digest) {
     return Optional.of(serviceList).filter(it -> it.digest != digest).map(ServiceList::whole);

@@ -212,7 +212,7 @@ record ClusterReport(
                 """
                         .formatted(node))
             .collect(joining())
-        + (status.getReady() || (outside + witness).isEmpty() && status.getAwaitedCount() == 0
+        + (status.getReady() || ((outside + witness).isEmpty() && status.getAwaitedCount() == 0)
             ? ""
             : "\nIf a server stays down after a power cut, 'chainmail cluster vouch' says how to go on without it.");
   }

@@ -124,6 +124,7 @@ public final class Answers implements DeviceListener {
             executor));
   }
 
+  @SuppressWarnings("UndefinedEquals") // The very future that was added is removed.
   private CompletableFuture<?> whileServed(CompletableFuture<?> work) {
     beingServed.add(work);
     return work.whenComplete((_, _) -> beingServed.remove(work));

@@ -156,11 +156,12 @@ class RequestOrderTest {
     }
 
     void run(boolean troubled) {
+      List<Kind> kinds = List.of(Kind.values());
       for (int number = 0; number < REQUESTS; number++) {
         if (troubled && random.nextInt(5) == 0) {
           makeTrouble();
         }
-        give(number, Kind.values()[random.nextInt(Kind.values().length)]);
+        give(number, kinds.get(random.nextInt(kinds.size())));
         world.runFor(Duration.ofMillis(random.nextBoolean() ? 1 : random.nextInt(1500)));
       }
       world.runFor(Duration.ofMinutes(6));

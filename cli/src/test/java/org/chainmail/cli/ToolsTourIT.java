@@ -63,7 +63,7 @@ class ToolsTourIT {
         .filteredOn(
             it ->
                 !it.matches(
-                    "chainmail (chaos( --.*| failover .*| maintenance)?|bench .* --sites .*)"))
+                    "chainmail (chaos( --.*| failover .*| maintenance)?|bench .* --(sites|stores) .*)"))
         .containsExactlyInAnyOrderElementsOf(TOO_SLOW);
   }
 

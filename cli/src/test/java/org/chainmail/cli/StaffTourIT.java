@@ -61,6 +61,7 @@ class StaffTourIT {
     tour.run(
         "authority invite ben --staff-number 2 --name \"Ben Ray\" --qr --png ben.png", "#join=");
     assertThat(folder.resolve("ben.png")).isNotEmptyFile();
+    tour.run("authority invite ada --same-person --qr", "#join=");
     tour.run("authority invite lab --service --link", "#join=");
     tour.run("authority service lab --undo");
     tour.run("authority list --invitations --json", "\"cleo\"");

@@ -24,7 +24,7 @@ public record RetiredKeyNotice(
   public static final String ID = "spare-keys-retired";
 
   private static final String TEXT =
-      "A device of yours was revoked, so your recovery phrase or passkey opens no new messages. Keep it for the earlier ones, and make a new one, or new messages may stay locked if you lose this device.";
+      "Your recovery phrase or passkey has been retired, since someone else may have it, and opens no new messages. Keep it for the earlier ones, and make a new one, or new messages may stay locked if you lose this device.";
 
   /** How many of the user's certificates had been revoked when their keys were last looked up. */
   private static final String NOTE = "spare-keys-checked";

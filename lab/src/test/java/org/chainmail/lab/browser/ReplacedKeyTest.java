@@ -90,7 +90,8 @@ class ReplacedKeyTest extends BrowserTest {
       try (PageSite after = site()) {
         Tab tablet = browse(link(after)).join().open("Triage");
         assertThat(tablet.saved("Bed 4 is free")).isVisible();
-        assertThat(tablet.find(".banner:has-text('Make a new one')")).hasCount(0);
+        assertThat(tablet.find(".banner:has-text('make a new one')")).containsText("been retired");
+        assertThat(tablet.find(".banner:has-text('key has been replaced')")).hasCount(0);
         tablet.send("Thank you");
         assertThat(phone.saved("Thank you")).isVisible();
       }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -15,15 +16,12 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Statement;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.StoredEntries;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that push a shard's changes. It keeps as many of the newest as fit, and makes the rest
  * again from the store. Thread-safe.
  */
 final class PushFrames {
-  private static final int OVERHEAD_BYTES = 256;
-
   private final Signer signer;
   private final LongSupplier mostBytes;
   private final Queue<Change> oldestFirst = new ArrayDeque<>();
@@ -41,7 +39,7 @@ final class PushFrames {
     if (change.number >= keptFrom && change.frame == null) {
       change.frame = frame;
       oldestFirst.add(change);
-      bytes += weight(frame);
+      bytes += weight(change);
       trimTo(mostBytes.getAsLong());
     }
   }
@@ -54,13 +52,14 @@ final class PushFrames {
   private void trimTo(long most) {
     while (bytes > most) {
       Change oldest = oldestFirst.remove();
-      bytes -= weight(oldest.frame);
+      bytes -= weight(oldest);
       oldest.frame = null;
     }
   }
 
-  private static int weight(@Nullable ByteString frame) {
-    return frame == null ? 0 : frame.size() + OVERHEAD_BYTES;
+  /** A frame keeps its whole change, which the stream may have forgotten. */
+  private static long weight(Change change) {
+    return Objects.requireNonNull(change.frame).size() + change.memoryBytes();
   }
 
   /** Those that it must make again read the disk, and share one signature. */

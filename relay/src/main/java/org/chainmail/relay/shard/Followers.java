@@ -58,8 +58,8 @@ final class Followers {
     return follower.equals(byGateway.get(follower.gateway));
   }
 
-  boolean isAnyBefore(long end) {
-    return all().stream().anyMatch(follower -> follower.next < end);
+  long countBefore(long end) {
+    return all().stream().filter(follower -> follower.next < end).count();
   }
 
   /**

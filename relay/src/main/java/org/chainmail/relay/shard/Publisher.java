@@ -125,12 +125,12 @@ final class Publisher {
     boolean toAll = now - positionsSentNanos > POSITION_NANOS;
     positionsSentNanos = toAll ? now : positionsSentNanos;
     long first = recent.stream().end();
-    // All are asked first, since what is sent to one counts against the others while it is held.
     List<Follower> level = new ArrayList<>(followers.all());
-    level.removeIf(it -> it.next != first || !hasRoom(it.gateway));
+    level.removeIf(it -> it.next != first);
+    level.forEach(it -> it.behindSinceNanos = now);
+    level.removeIf(it -> !hasRoom(it.gateway, followers.all().size()));
     for (Follower follower : level) {
       follower.next += changes;
-      follower.behindSinceNanos = now;
       if (toAll || dispatch.concerns(follower.gateway)) {
         outlet.send(
             follower.gateway, dispatch.messageFor(follower.gateway, shard, position), witnessed);
@@ -138,8 +138,10 @@ final class Publisher {
     }
   }
 
-  private boolean hasRoom(String gateway) {
-    return outlet.unsentBytes(gateway) <= MOST_UNSENT_BYTES;
+  /** What waits for the witnesses is for all who are being served, so each is charged a share. */
+  private boolean hasRoom(String gateway, long served) {
+    return services.cluster().unsentBytes(gateway) + outlet.replica().heldBytes() / served
+        <= MOST_UNSENT_BYTES;
   }
 
   /** Answers at once, so that the gateway's sends wait for no push. */
@@ -174,7 +176,7 @@ final class Publisher {
   }
 
   private void catchUpSoon() {
-    if (!catchingUp && followers.isAnyBefore(recent.stream().end())) {
+    if (!catchingUp && followers.countBefore(recent.stream().end()) > 0) {
       catchingUp = true;
       catcher.schedule(this::catchUp, 0);
     }
@@ -184,7 +186,7 @@ final class Publisher {
     Optional<Stretch> stretch = nextStretch();
     stretch.ifPresent(it -> withStore.accept(store -> serve(it, store)));
     synchronized (this) {
-      catchingUp = followers.isAnyBefore(recent.stream().end());
+      catchingUp = followers.countBefore(recent.stream().end()) > 0;
       if (catchingUp) {
         catcher.schedule(this::catchUp, stretch.isPresent() ? 0 : FULL_LINK_NANOS);
       }
@@ -197,7 +199,9 @@ final class Publisher {
         skipToTheEnd(follower.gateway);
       }
     }
-    return followers.nextStretch(recent.stream().end(), this::hasRoom);
+    long end = recent.stream().end();
+    long behind = followers.countBefore(end);
+    return followers.nextStretch(end, gateway -> hasRoom(gateway, behind));
   }
 
   private void serve(Stretch stretch, ChainStore store) {

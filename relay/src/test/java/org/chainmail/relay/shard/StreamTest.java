@@ -38,6 +38,7 @@ import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,7 @@ class StreamTest implements Replica {
   private Happenstance log;
   private Shard leader;
   private long position;
+  private long heldBytes;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -140,6 +142,18 @@ class StreamTest implements Replica {
       }
     }
     assertThat(movedOn).isGreaterThan(20);
+  }
+
+  @Test
+  void aShortWaitForTheWitnessesLeavesNoGatewayBehind() throws IOException {
+    start(1, PLENTY);
+    GATEWAYS.forEach(this::follow);
+    heldBytes = 6 << 20;
+
+    apply(false);
+    scheduler.runFor(Duration.ofMillis(20));
+
+    assertThat(pushedTo.getFirst()).isNotEmpty().isEqualTo(log.headsOf(USERS.getFirst()));
   }
 
   /** A push was withheld, or the device holds one that the shard has lost. */
@@ -320,6 +334,11 @@ class StreamTest implements Replica {
   @Override
   public CompletableFuture<Void> readBarrier() {
     return CompletableFuture.allOf();
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes;
   }
 
   @Override

@@ -24,7 +24,7 @@ The list holds only a status, a time and a place. Readers word it, so no sender'
 | Earlier reports are not copied to a new ward | The laboratory did not send them there. Its report is marked with them |
 | Two final reports of different tests under one number do not mark each other | One number often covers a whole request, and a mark on every result would hide the one that matters |
 | A mark is grey if the other report is plainly the earlier | With all red, the corrected report looks as doubtful as the one that it corrects. Only the colour depends on this |
-| Times are compared as the laboratory wrote them, or not at all | The rules for zones and for the hour that comes twice are gone |
+| Times are compared as the laboratory wrote them, or not at all | The rules for zones are gone. That alone was [wrong when the clocks go back](bugs/bug-marks-reversed-when-clocks-go-back.md) |
 | No strike for devices of 0.6.0 during an upgrade | Everyone would see it. The extension is critical, so those devices say that they must be updated, but they leave the earlier report unmarked |
 | An extract states later marks as a completion | That form exists for corrections outside the range, so auditors need no new file version |
 

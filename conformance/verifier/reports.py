@@ -16,7 +16,11 @@ class Label(NamedTuple):
     def is_before(self, other: "Label") -> bool:
         own, others = _TIME.fullmatch(self.time), _TIME.fullmatch(other.time)
         alike = own and others and (bool(own[2]), own[3]) == (bool(others[2]), others[3])
-        return bool(alike) and self.time < other.time
+        return bool(alike) and self._surely() < other._surely()
+
+    def _surely(self) -> str:
+        """With no offset, times that may come twice when the clocks go back count as one."""
+        return re.sub(r" (2[1-3]):\d\d$", r" \1:00", re.sub(r" 0[0-3]:\d\d$", " 00:00", self.time))
 
 
 class Posted(NamedTuple):
@@ -30,6 +34,7 @@ class OtherReport(NamedTuple):
     label: Label
     of_another_test: bool
     at: Posted | None
+    came_later: bool
 
     def words(self, part: bytes) -> str:
         test = " of a related test" if self.of_another_test else ""
@@ -38,7 +43,7 @@ class OtherReport(NamedTuple):
             "WITHDRAWN": f"WITHDREW results{test or ' of this order'}",
             "CANCELLED": f"CANCELLED {'a related test' if test else 'this order'}",
         }.get(self.label.status, f"sent a {self.label.status} report{test}")
-        when = " earlier," if self.label.is_before(self.own) else ""
+        when = " earlier," if not self.came_later and self.label.is_before(self.own) else ""
         when += f" at {self.label.time}" if self.label.time else ""
         if not self.at:
             return f"The laboratory {deed}{when}. It is not in this conversation"
@@ -64,7 +69,7 @@ def merged(listed: list[OtherReport], later: list[OtherReport]) -> list[OtherRep
 def _read(reader: Reader) -> OtherReport:
     own, label, of_another_test = _read_label(reader), _read_label(reader), reader.flag()
     at = reader.optional(lambda r: Posted(r.conversation(), r.u64(), r.hash()))
-    return OtherReport(own, label, of_another_test, at)
+    return OtherReport(own, label, of_another_test, at, reader.flag())
 
 
 def _read_label(reader: Reader) -> Label:

@@ -58,7 +58,8 @@ def _later_reports(readings: list[Reading]) -> dict[tuple[str, bytes], list[Othe
     for each in readings:
         for it in each.post.other_reports:
             if it.at and not each.disowned:
-                mark = it._replace(own=it.label, label=it.own, at=Posted(each.part, each.index, each.hash))
+                lister = Posted(each.part, each.index, each.hash)
+                mark = it._replace(own=it.label, label=it.own, at=lister, came_later=True)
                 later.setdefault((each.sender, it.at.hash), []).append(mark)
     return later
 

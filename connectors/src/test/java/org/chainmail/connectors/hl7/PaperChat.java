@@ -63,7 +63,11 @@ final class PaperChat implements Chat {
         if (lister.ward.equals(report.ward) && it.at().equals(Optional.of(postOf(report).at()))) {
           later.add(
               new OtherReport(
-                  it.label(), it.own(), it.isOfAnotherTest(), Optional.of(postOf(lister).at())));
+                  it.label(),
+                  it.own(),
+                  it.isOfAnotherTest(),
+                  Optional.of(postOf(lister).at()),
+                  true));
         }
       }
     }

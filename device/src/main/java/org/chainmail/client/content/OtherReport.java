@@ -22,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param own the label of the report that bears the mark
  * @param at empty if the other was not in this conversation, as when it went to another ward
+ * @param cameLater whether the other was posted after the report that bears the mark
  */
 public record OtherReport(
-    ReportLabel own, ReportLabel label, boolean isOfAnotherTest, Optional<Posted> at) {
+    ReportLabel own,
+    ReportLabel label,
+    boolean isOfAnotherTest,
+    Optional<Posted> at,
+    boolean cameLater) {
   static final String EXTENSION = "reports";
 
   private static final Comparator<OtherReport> GRAVEST_FIRST =
@@ -33,6 +38,12 @@ public record OtherReport(
           .thenComparing(it -> it.label.time())
           .thenComparing(it -> it.at.map(posted -> posted.place.index()).orElse(-1L))
           .reversed();
+
+  /** As a report lists one that came before it. */
+  public OtherReport(
+      ReportLabel own, ReportLabel label, boolean isOfAnotherTest, Optional<Posted> at) {
+    this(own, label, isOfAnotherTest, at, false);
+  }
 
   public record Posted(Place place, Hash hash) {
     public static Posted of(Message message) {
@@ -72,12 +83,17 @@ public record OtherReport(
 
   /** The mark that the other gets from the message which lists it. */
   OtherReport turnedTo(Message lister) {
-    return new OtherReport(label, own, isOfAnotherTest, Optional.of(Posted.of(lister)));
+    return new OtherReport(label, own, isOfAnotherTest, Optional.of(Posted.of(lister)), true);
   }
 
-  /** False only if the other is dated earlier, has no higher status, and revises nothing. */
+  /** A laboratory's clock can go back, and a report can be held up, so both must agree. */
+  private boolean isEarlier() {
+    return !cameLater && label.isDatedBefore(own);
+  }
+
+  /** False only if the other is plainly the earlier, has no higher status, and revises nothing. */
   public boolean warns() {
-    return !label.isDatedBefore(own)
+    return !isEarlier()
         || label.status().revises()
         || (own.status() == Status.PRELIMINARY && label.status() != Status.PRELIMINARY);
   }
@@ -94,7 +110,7 @@ public record OtherReport(
         };
     return "The laboratory "
         + deed
-        + (label.isDatedBefore(own) ? " earlier," : "")
+        + (isEarlier() ? " earlier," : "")
         + (label.time().isEmpty() ? "" : " at " + label.time())
         + (at.isPresent() ? "" : ". It is not in this conversation");
   }
@@ -115,7 +131,8 @@ public record OtherReport(
         ReportLabel.read(in),
         ReportLabel.read(in),
         in.bool(),
-        in.optional(_ -> new Posted(Place.read(in), in.hash())));
+        in.optional(_ -> new Posted(Place.read(in), in.hash())),
+        in.bool());
   }
 
   private void write(Encoder out) {
@@ -127,6 +144,7 @@ public record OtherReport(
             (it, _) -> {
               it.place.write(out);
               out.hash(it.hash);
-            });
+            })
+        .bool(cameLater);
   }
 }

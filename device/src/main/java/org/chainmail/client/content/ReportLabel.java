@@ -43,7 +43,16 @@ public record ReportLabel(Status status, String time) {
 
   /** False unless both times have the same precision and offset. */
   boolean isDatedBefore(ReportLabel other) {
-    return shape().equals(other.shape()) && time.compareTo(other.time) < 0;
+    return shape().equals(other.shape()) && surely().compareTo(other.surely()) < 0;
+  }
+
+  /**
+   * With no offset, the zone is unknown. Wherever clocks go back, the times that come twice lie all
+   * before 04:00 or all in one hour from 21:00, so those within such a span count as one.
+   */
+  private String surely() {
+    return time.replaceFirst(" 0[0-3]:\\d\\d$", " 00:00")
+        .replaceFirst(" (2[1-3]):\\d\\d$", " $1:00");
   }
 
   private String shape() {

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.primitives.Longs;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
@@ -104,6 +109,10 @@ class AnnotationsTest {
     "CORRECTED, 2027-01-08 09:10, FINAL, 2027-01-08 10:40, true",
     "CANCELLED, 2027-01-08 09:10, FINAL, 2027-01-08 10:40, true",
     "FINAL, 2027-01-08 10:10 +0000, FINAL, 2027-01-08 10:40 +0100, true",
+    "FINAL, 2027-10-31 01:10, FINAL, 2027-10-31 01:50, true",
+    "FINAL, 2027-10-31 01:10 +0000, FINAL, 2027-10-31 01:50 +0000, false",
+    "FINAL, 2027-10-31 03:50, FINAL, 2027-10-31 04:00, false",
+    "FINAL, 2027-10-30 23:50, FINAL, 2027-10-31 00:10, false",
     "FINAL, 2027-01-08, FINAL, 2027-01-08 10:40, true",
     "FINAL, '', FINAL, 2027-01-08 10:40, true"
   })
@@ -114,6 +123,53 @@ class AnnotationsTest {
             new ReportLabel(own, now), new ReportLabel(others, then), false, Optional.empty());
 
     assertThat(mark.warns()).isEqualTo(warns);
+  }
+
+  /** The clocks went back, or the laboratory's was put right, or a report was held up. */
+  @ParameterizedTest
+  @CsvSource({"01:50, 01:10", "01:10, 01:50", "10:50, 10:10"})
+  void neitherReportIsCalledEarlierIfTimesAndArrivalLeaveDoubt(String first, String second) {
+    ReportLabel one = new ReportLabel(ReportLabel.Status.FINAL, "2027-10-31 " + first);
+    ReportLabel two = new ReportLabel(ReportLabel.Status.FINAL, "2027-10-31 " + second);
+    Message old = add(1, "lab", Content.of("K: 4.1"));
+    var listed = new OtherReport(two, one, false, Optional.of(OtherReport.Posted.of(old)));
+    Message next = add(2, "lab", Content.of("K: 6.9").listing(List.of(listed)));
+
+    for (Message report : List.of(old, next)) {
+      List<OtherReport> marks = annotations.otherReportsOf(report);
+      assertThat(marks)
+          .singleElement()
+          .matches(it -> it.warns() && !it.words().contains("earlier"));
+      assertThat(Content.of("in an extract").listing(marks).otherReports()).isEqualTo(marks);
+    }
+  }
+
+  @Test
+  void noTimeThatComesTwiceInAnyZoneIsDatedBeforeAnotherThatDoes() {
+    Instant from = Instant.parse("2027-06-01T00:00:00Z");
+    List<ZoneOffsetTransition> setBacks =
+        ZoneId.getAvailableZoneIds().stream()
+            .map(zone -> ZoneId.of(zone).getRules())
+            .flatMap(
+                rules ->
+                    Stream.iterate(
+                            rules.nextTransition(from),
+                            Objects::nonNull,
+                            it -> rules.nextTransition(it.getInstant()))
+                        .limit(2))
+            .filter(ZoneOffsetTransition::isOverlap)
+            .toList();
+
+    assertThat(setBacks)
+        .isNotEmpty()
+        .noneMatch(
+            it ->
+                finalAt(it.getDateTimeAfter())
+                    .isDatedBefore(finalAt(it.getDateTimeBefore().minusMinutes(1))));
+  }
+
+  private static ReportLabel finalAt(LocalDateTime time) {
+    return new ReportLabel(ReportLabel.Status.FINAL, time.toString().replace('T', ' '));
   }
 
   @Test

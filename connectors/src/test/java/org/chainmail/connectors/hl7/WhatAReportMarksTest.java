@@ -120,6 +120,27 @@ class WhatAReportMarksTest extends Laboratory {
   }
 
   @Test
+  void aResultThatIsOnlyMadeFinalSaysSoAndPointsToItsValue() throws Exception {
+    post(report(1, "", "K||6.9|||HH|||P"), report(2, "", "K||||||||U"));
+
+    assertThat(marksOn("K: 6.9 HH CRITICAL"))
+        .containsExactly("The laboratory sent a FINAL report at 2027-01-08 09:02: see #1");
+    assertThat(marksOn("K: now final, with the value sent before"))
+        .containsExactly(
+            "The laboratory sent a PRELIMINARY report earlier, at 2027-01-08 09:01: see #0");
+  }
+
+  @Test
+  void eachResultGivesItsSite() throws Exception {
+    String toTheSite = "||||||F" + "|".repeat(9);
+    post(
+        report(1, "A", "MRSA||Detected" + toTheSite + "Nose"),
+        report(2, "F", "MRSA||Absent" + toTheSite + "Groin"));
+
+    assertThat(standing()).contains("MRSA: Detected (Nose)", "MRSA: Absent (Groin)");
+  }
+
+  @Test
   void aCorrectionReachesTheOldWardEvenWithNoRouteToTheNew() throws Exception {
     post(report(1, "F", "K||6.9"));
     var correction = new Hl7Message(report(2, "C", "K||4.1").getBytes(UTF_8));

@@ -188,6 +188,8 @@ class ConditionsTest {
     Map<SendId, Patient> tags = new HashMap<>(Map.of(tag(doctor, ALICE), ALICE));
     Map<SendId, Patient> orders = new HashMap<>();
     ward.settle();
+    Patient lastRead = nurseReadsAll();
+    int behindAnUnreadTag = 0;
     for (int i = 0; i < 150; i++) {
       Patient next = random.nextBoolean() ? ALICE : BOB;
       switch (random.nextInt(9)) {
@@ -204,11 +206,9 @@ class ConditionsTest {
           ward.pass(Duration.ofSeconds(random.nextInt(4)));
         }
         default -> {
-          ReadMark all = new ReadMark(Spans.of(0, nurse.summary(id).shown()), 0, 0, 0);
-          nurse.step(() -> nurse.core.conversation(id).readMarks().add(all));
-          orders.put(
-              nurse.send(id, "order " + i),
-              Patient.inTitle(nurse.summary(id).title()).orElseThrow());
+          lastRead = random.nextInt(3) == 0 ? nurseReadsAll() : lastRead;
+          behindAnUnreadTag += lastRead.equals(patientOnNursesDevice()) ? 0 : 1;
+          orders.put(nurse.send(id, "order " + i), lastRead);
         }
       }
     }
@@ -218,6 +218,7 @@ class ConditionsTest {
     TreeMap<Long, Patient> since = new TreeMap<>();
     tags.forEach(
         (tag, patient) -> since.put(((Outcome.Saved) doctor.outcomes.get(tag)).index(), patient));
+    assertThat(behindAnUnreadTag).isPositive();
     assertThat(nurse.outcomes).containsOnlyKeys(orders.keySet());
     assertThat(doctor.texts).isNotEmpty();
     nurse.outcomes.forEach(
@@ -226,6 +227,16 @@ class ConditionsTest {
             assertThat(since.floorEntry(saved.index()).getValue()).isEqualTo(orders.get(order));
           }
         });
+  }
+
+  private Patient nurseReadsAll() {
+    ReadMark all = new ReadMark(Spans.of(0, nurse.summary(id).shown()), 0, 0, 0);
+    nurse.step(() -> nurse.core.conversation(id).readMarks().add(all));
+    return patientOnNursesDevice();
+  }
+
+  private Patient patientOnNursesDevice() {
+    return Patient.inTitle(nurse.summary(id).title()).orElseThrow();
   }
 
   private void overtake(Delay delay, Runnable send, Runnable change) {

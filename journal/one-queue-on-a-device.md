@@ -48,6 +48,20 @@ Work on a request is straight-line code that is run again until it has every ans
 
 By the code, and not tested: if a disk is rolled back unnoticed, a request that was cancelled while it waited can come back within its expiry. A folder that is known to be a copy drops them all, with a notice.
 
+## Numbers
+
+One node and one conversation, with 10 ms added to each of the device's syncs. Release 0.6.0 and this took turns three times, on a machine that was busy with other work, so the counts of syncs are firmer than the times.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| `pipe`, 200 sends given at once | 17, 18 and 19 a second | 226, 493 and 554 a second |
+| Its syncs | 767 to 789 | 9 |
+| `pipe`, 5,000 at once | Not run | 699, 889 and 972 a second, with 305 to 310 syncs |
+| `send CONV -`, 5,000 lines, with the start | 5.7, 5.7 and 5.8 s | 6.8, 7.5 and 7.2 s |
+
+A conversation has one run of 64 in flight, and each took about four syncs. That allows 1,600 a second at 10 ms.
+`send -` is slower. The likely cause, which was not measured, is that its first 256 lines each keep a place and are stored twice, and that the next ones queue behind them.
+
 ## Wrong guess
 
 That this would leave about 500 fewer lines. It leaves about 800 more, without imports and comments. The six classes, `WaitingCalls` and `PipeInput` were 1,100 lines in all.
@@ -55,5 +69,5 @@ But a stored request needs a format, a way to be listed, cancelled and reported,
 
 ## Tests
 
-`RequestOrderTest` gives a simulated device 80 requests of 14 kinds through outages, power cuts and a colleague's changes. 100 seeds passed.
+`RequestOrderTest` gives a simulated device 80 requests of 14 kinds through outages, power cuts and a colleague's changes. 100 seeds passed. Of 11 cases, 5 failed when nothing waited behind an earlier request, and 7 when `UndoesNothingSince` always held.
 `HeldUpIT`, `OvertakenIT` and `PipeAfterARestoreIT` replace the seven scripts of the known issues, which showed their bugs before and do not now.

@@ -10,3 +10,5 @@
 The input would have to be read and timed during the look-up, as `pipe` does. Even then it could not be marked without [a wait that did more harm](bug-overtaken-send-was-dropped-in-an-outage.md).
 
 **Test.** `known-issues/input-line-lands-after-a-stop.py`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -11,3 +11,5 @@
 **Way out.** Name the patient in the message.
 
 **Test.** `known-issues/old-seen-is-ignored-after-a-restore.py`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

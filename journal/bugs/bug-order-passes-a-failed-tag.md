@@ -11,3 +11,5 @@
 **Way out.** Wait for the tag's answer, or name the patient in the message.
 
 **Test.** `known-issues/order-passes-a-failed-tag.py` shows the first case.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -13,3 +13,5 @@
 **Left.** It can land unmarked after later words, with its own date. The mark names their index, which is not known until they land, so a waiting send would have to be stored with their id. That needs a new format.
 
 **Test.** `known-issues/overtaken-send-in-an-outage.py` cannot be set up unless the message is kept and lands, and is expected to fail at the mark. `OvertakenIT` no longer asks for the mark on a `send`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

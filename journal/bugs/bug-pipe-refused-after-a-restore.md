@@ -9,3 +9,5 @@
 **Not fixed.** Passing `About` where the patient is known was tried. It ended the refusal, but [saved an order under the wrong patient](bug-pipe-vouched-for-a-patient-after-a-restore.md), and was undone. 466512e2 stays, since it fixed that same harm.
 
 **Test.** `known-issues/pipe-is-refused-after-a-restore.py`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -11,3 +11,5 @@
 **Cost.** Its additions can undo a later change, as in 0.5.0 (`known-issues/waiting-members-undoes-a-removal.py`). Leaving them out would answer `saved` for half a request.
 
 **Tests.** `PipeIT.aRemovalIsSavedWhetherOrNotARivalFirstRemovesWhomItAdds`, and `HeldUpIT.aRemovalIsNotRefusedForTheAdditionBesideIt`, which needs no race. Both failed first.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -11,3 +11,5 @@
 **Way out.** Ask for the `status` first, or tag again.
 
 **Test.** `known-issues/tag-is-refused-on-a-device-that-was-behind.py`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -14,3 +14,5 @@
 To be exact, a send would have to take its place on the device before its upload. That was not attempted. `VersionsTest.aCorrectionThatWaitedDoesNotReplace…` is expected to fail.
 
 **Test.** `AgedSendsTest`.
+
+**Since then,** [one queue](../one-queue-on-a-device.md) has closed what this left open.

@@ -70,9 +70,12 @@ public final class WebSocketServer implements AutoCloseable {
     connections = accepted;
     listener =
         Transport.bind(Transport.server(group, MOST_HANDSHAKES).childHandler(initializer), address);
+    // One by one, since a group that has been closed closes every later channel too.
     Runnable dropAll =
         () -> {
-          var _ = accepted.close();
+          for (Channel channel : accepted) {
+            var _ = channel.close();
+          }
         };
     trust.keys().watch(dropAll);
     var _ = listener.closeFuture().addListener(_ -> trust.keys().unwatch(dropAll));

@@ -18,11 +18,11 @@ So a lodgement that is made before the commit must carry the entry. A commit wor
 `Quorums`, `Kept` and `OpeningRule` are the rules.
 
 1. **A word** is a ballot, the last commit, and the entries after it. A keeper holds only the last word of each shard, so an entry's bytes go once a later word's commit passes it. Lodging after the commit is the same word with no entries, so early or late is a policy. A receipt waits for Raft's commit and for a quorum of keepers.
-2. **Within a ballot a word is a compare-and-swap.** It names the end of the word that it replaces. A leader names only an end that its own log holds, by a checksum over the term so far. A keeper refuses lower ballots.
+2. **Within a ballot a word is a compare-and-swap.** It names the end of the word that it replaces. A leader names only an end that its own log holds, by a checksum over the whole log, which snapshots must carry. A keeper refuses lower ballots.
 3. **Each term is opened.** The leader fences a quorum at its term and reads them. Its log must hold the commit of the furthest word of the highest ballot, and agree with every other word of that ballot. It then logs one *opening* entry with the commands that the word has beyond its log, and proposes nothing until that is committed. If its log has an opening of a later term than the word's, it adopts nothing, which makes adoption happen once.
-4. **A restart settles with the keepers**, if most replicas have restarted or one is silent. It reads enough keepers to expose every receipt. If the best log that answered passes the test in 3, it fences them at a ballot above all that it heard, writes the furthest word back under that ballot, and takes that ballot as its term. Otherwise it waits for the silent replica, or closes the shard if there is none.
+4. **A restart settles with the keepers**, if most replicas have restarted or one is silent. It fences enough keepers to expose every receipt, at a ballot that is above all that it has heard and that no other replica can choose. If the best log that answered passes the test in 3, by the answers to that fence, it writes the furthest word back under that ballot, and takes that ballot as its term. Otherwise it waits for the silent replica, or closes the shard if there is none.
 5. **If a replica is silent, that ballot leaps** by more terms than can pass without a keeper hearing. The silent one may have been elected with a vote that is now forgotten. If it has applied what the new leader lacks, which takes an old disk, it is set aside and refilled.
-6. **A node that may have been resumed** needs, for a receipt or an opening, keepers that expose every receipt. Those whose processes it cannot recognise are suspects. It stops doubting once such a set has accepted a word that was *sent after* the doubt began.
+6. **A replica that may have been resumed, or has just started,** needs, for a receipt or an opening, keepers that expose every receipt. Those whose processes it cannot recognise are suspects. It stops doubting once such a set has accepted a word of *its shard* that was *sent after* the doubt began, or a replica with no doubt vouches for it.
 
 | Keepers | A receipt, or an opening | A restart |
 |---|---|---|
@@ -73,6 +73,11 @@ All memories with two elections did not finish in 700 s. Seeded random runs with
 **Not in the model:** changes of panel or of voters, five replicas, snapshots and compaction, pledges, closed shards, and a second rollback. A fence and the reading of its quorum are one step. A restart that gives up has written back to one keeper or none.
 Doubt is one flag for all nodes. A follower takes its leader's whole log, where JRaft would keep a rival entry of the same term and index. The keepers' checksums, and not Raft, are what stop that follower from leading.
 
+## What a second model found
+
+It [refuted the first wording](refuting-the-receipts.md) in six places, where the model assumed more than the rules said. The rules above are mended. For the checksum and the fence they now say what the model always did.
+**The other four mends are not yet modelled:** doubt that outlasts a restart, doubt for each shard, a ballot of each replica's own, and fencing at the bound on terms.
+
 ## Wrong guesses
 
 | Guess | Why not |
@@ -89,6 +94,7 @@ Doubt is one flag for all nodes. A follower takes its leader's whole log, where 
 
 **Availability.** Today chat goes on with two witnesses and nothing else. With six it stops if the authority's three hosts and a witness, or a zone and one more keeper, are lost at once.
 That [cannot be avoided](a-zone-that-stays-down.md#the-same-for-one-server). A leader with no keeper to spare can change back to a panel of the three witnesses, by the usual two entries, so that only losses within that second add up.
+A restart with all three of the authority's hosts down would wait too, as it does not today. So six keepers trade one promise for another, and must not be the default until that is decided.
 
 **Bytes.** Any one keeper may be the only one left that knows of a receipt, so each of the quorum needs the bytes. If some had only positions, a restart with a server missing would sometimes have to wait for it.
 At 40,000 messages a second of about 700 bytes (computed), early words come to 56 MB/s for two keepers and 112 for four, on the network and on disk. So a leader should lodge early only where that gains: when the keepers' syncs are slow, or they are in other sites.
@@ -97,19 +103,20 @@ At 40,000 messages a second of about 700 bytes (computed), early words come to 5
 
 ## State
 
-The rules and the model exist, and **the servers do not use them yet.** They do [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bug-reset-beside-a-dead-witness.md), which rule 6 needs.
+The rules and the model exist, and **the servers do not use them yet.** They do [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bugs/bug-reset-beside-a-dead-witness.md), which rule 6 needs.
 `cluster vouch` ends the wait for a zone. Until step 2 it is also the only way past one missing server.
 
 The steps left, each of which can ship by itself at level 4:
 
+0. **Model the four mends,** with doubt in each replica, and old disks mixed with resumed memory.
 1. **Late words, with the swap and the fence.** A keeper stores a `Kept` for each cluster and shard, in the editions of `JointWords`. `MachineDriver.lead` fences and reads before it lodges. With no entries there is nothing to adopt. A refused leader takes the keepers' term only after a quorum has promised it.
    - Words stay signed by a node, or a witness could close a shard, and later put commands in its log.
-   - The checksum must run over the term. Today's covers one command, and two empty ones are equal.
+   - The checksum must run over the whole log. Today's covers one command, and two empty ones are equal.
    - `Closing` needs each *term's* last commit, to know which tail to keep. So the nodes' own words stay, but may name only what a quorum has accepted. A fenced leader's would otherwise close the shard.
    - A change of panel needs both panels for the fence too. Add that to the model first.
-2. **Standing in,** in `Readmission.endRound`, where `floorIfNoneWentBack` is now. Read first, and leap only if the log passes, or a waiting replica would use up its `Lineage`. Do not stand in while another replica hears a leader.
+2. **Standing in,** in `Readmission.endRound`, where `floorIfNoneWentBack` is now. Read first, only to decide whether to try, or a waiting replica would use up its `Lineage` in leaps. Do not stand in while another replica hears a leader.
    - `InboundRaft` already sets aside a replica whose applied entries a leader contradicts, but only in closed shards. Snapshots need the same.
-   - A replica must not campaign more than `TERMS_APART` past the last term that it knows to be fenced. The leap rests on that.
+   - A replica must not campaign more than `TERMS_APART` past the last term that it knows to be fenced. The leap rests on that. At that bound it must fence without leading.
    - If the shard closes before the silent replica is back, that one must drop what it applied beyond the keepers' word. This is not in the model.
    - The meta group and the authority's have no keepers. Messages flow without the first. The second needs its own decision, since it would then depend on the witnesses.
 3. **Early words.** `OutboundRaft` first sees an entry with its index. The opening entry holds several commands at one position, which `ShardMachine.apply`, the backups and `SetAsideReplica` must take. Entries need a ring file that is written over within the time that erasure promises, and the security page must say that witnesses see sealed bodies. `Closing` must keep a tail that a keeper holds. Then `Seconding` goes.

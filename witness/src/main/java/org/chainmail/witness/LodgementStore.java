@@ -76,7 +76,7 @@ final class LodgementStore {
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
 
-  private final Map<String, PingCounts> pingCounts = new HashMap<>();
+  private final Map<String, LinkCounts> linkCounts = new HashMap<>();
   private final Map<String, Long> lastOpened = new HashMap<>();
   private final Map<String, Long> newestLinks = new HashMap<>();
   private final Map<String, ByteString> unwritten = new HashMap<>();
@@ -137,7 +137,7 @@ final class LodgementStore {
   FrameHandler serve(Connection connection, Certificate node) {
     long link = ++links;
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
-    PingCounts counts = pingCounts.computeIfAbsent(name, _ -> new PingCounts());
+    LinkCounts counts = linkCounts.computeIfAbsent(name, _ -> new LinkCounts());
     Acquaintance greeting = counts.greet();
     onDisk(() -> connection.send(all().setAcknowledges(true).setAcquaintance(greeting).build()));
     lastOpened.put(name, link);
@@ -175,6 +175,7 @@ final class LodgementStore {
         MalformedException.requireAtMost(
             frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
         LodgementFrame lodgement = LodgementFrame.decode(bytes);
+        counts.onWord(greeting.getLink());
         // Another process of that name may have run meanwhile, and this one been resumed since.
         if (endsASilence() || toldAsOf < lastOpened.getOrDefault(name, link)) {
           tellEveryWord();

@@ -181,7 +181,9 @@ class LodgementStoreTest {
     FrameHandler handler = connect(store, lost, node);
     long link = saidOn(lost).getFirst().getAcquaintance().getLink();
     handler.onPing();
+    lodge(handler, Care.SYNC, FIRST);
     handler.onPing();
+    assertThat(talk(store).getFirst().getAcquaintance().getWordsMap()).isEqualTo(Map.of(link, 1L));
 
     for (int failedDials = 0; failedDials < 20; failedDials++) {
       assertThat(talk(store).getFirst().getAcquaintance().getPingsMap())

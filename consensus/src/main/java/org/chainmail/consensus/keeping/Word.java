@@ -12,7 +12,7 @@ import java.util.List;
 public record Word(long ballot, Mark committed, List<Entry> tail) {
   public static final Word NONE = new Word(0, new Mark(0, 0, 0), List.of());
 
-  /** A place in a log. The checksum covers every entry of that term up to there. */
+  /** A place in a log. The checksum covers every entry up to there. */
   public record Mark(long term, long index, long checksum) {}
 
   public record Entry(Mark mark, ByteString command) {}

@@ -55,6 +55,7 @@ final class WitnessLink implements FrameHandler {
   private int ticksSincePing;
   private long pings;
   private long pongs;
+  private long answers;
   private Acquaintance acquaintance = Acquaintance.getDefaultInstance();
   private long usualNanos;
   private long shortestNanos;
@@ -148,11 +149,15 @@ final class WitnessLink implements FrameHandler {
 
   /**
    * Whether the process at the other end has run on since it served a link that has ended. One that
-   * has restarted knows nothing of that, and one that was resumed counts too few pings or too many.
+   * has restarted knows nothing of that, and one that was resumed has read too little or too much.
    */
   boolean continues(WitnessLink earlier) {
     long counted = acquaintance.getPingsOrDefault(earlier.acquaintance.getLink(), -1);
-    return earlier.pongs <= counted && counted <= earlier.pings;
+    long words = acquaintance.getWordsOrDefault(earlier.acquaintance.getLink(), 0);
+    return earlier.pongs <= counted
+        && counted <= earlier.pings
+        && earlier.answers <= words
+        && words <= earlier.answers + earlier.unanswered.size();
   }
 
   @Override
@@ -195,6 +200,7 @@ final class WitnessLink implements FrameHandler {
     shortestNanos =
         kept == 0 ? tookNanos : Math.min(tookNanos, shortestNanos + shortestNanos / FADING);
     kept = answered.revision;
+    answers++;
     unansweredTicks = 0;
     listener.onKept();
   }

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +74,7 @@ class WitnessedPositionsTest {
   /** By witness and link. For the witnesses' thread. */
   private final Table<Integer, Long, Long> pingsByWitness = HashBasedTable.create();
 
+  private final Map<Long, Long> wordsByLink = new HashMap<>();
   private volatile Set<Integer> hung = Set.of();
   private Authority authority;
   private Identity self;
@@ -335,7 +337,8 @@ class WitnessedPositionsTest {
     WHOLE,
     RESTARTED,
     FROM_AN_EARLIER_SNAPSHOT,
-    FROM_A_LATER_SNAPSHOT
+    FROM_A_LATER_SNAPSHOT,
+    WITH_MORE_WORDS
   }
 
   private void resetAll(Memory second) {
@@ -345,6 +348,8 @@ class WitnessedPositionsTest {
     Map<Long, Long> counts = pingsByWitness.row(1);
     switch (second) {
       case WHOLE -> {}
+      case WITH_MORE_WORDS ->
+          counts.keySet().forEach(link -> wordsByLink.merge(link, 100L, Long::sum));
       case RESTARTED -> counts.clear();
       case FROM_AN_EARLIER_SNAPSHOT -> counts.replaceAll((_, count) -> Math.max(0, count - 2));
       case FROM_A_LATER_SNAPSHOT -> counts.replaceAll((_, count) -> count + 2);
@@ -509,7 +514,8 @@ class WitnessedPositionsTest {
                   .setAcquaintance(
                       Acquaintance.newBuilder()
                           .setLink(link)
-                          .putAllPings(pingsByWitness.row(number)))
+                          .putAllPings(pingsByWitness.row(number))
+                          .putAllWords(wordsByLink))
                   .build();
           group.execute(() -> connection.send(all));
           return new FrameHandler() {
@@ -517,6 +523,7 @@ class WitnessedPositionsTest {
             public void onFrame(ByteBuf frame) {
               var lodgement = LodgementFrame.decode(ByteString.copyFrom(frame.nioBuffer()));
               cares.add(lodgement.care());
+              wordsByLink.merge(link, 1L, Long::sum);
               heard.add(lodgement.word().toByteArray());
               if (nextToBeAskedHangs.getAndSet(false)) {
                 hung = Set.of(number);

@@ -39,6 +39,8 @@ class OperatorsIT {
                   .exitsWith(Exit.ERROR)
                   .err())
           .contains("the scope 'cluster'");
+      assertThat(ward.onCluster("cluster", "busiest").exitsWith(Exit.ERROR).err())
+          .contains("the scope 'cluster'");
       assertThat(ward.onCluster("authority", "operators").succeeds().out())
           .containsPattern("dee +help-desk");
       await()

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,9 +91,16 @@ class ToolsTourIT {
     tour.run("sim --seed 7 --runs 2 --parallel 2");
   }
 
+  /** A reserved block will not do, since it is held by UDP. */
+  private static int freeUdpPort() throws IOException {
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
   private void benchOnAGivenCluster() throws IOException {
     String address = "127.0.0.1:" + Ports.freeBlock(1);
-    int probePort = Ports.freeBlock(1);
+    int probePort = freeUdpPort();
     Typed probe = tour.start("bench-probe --dir cluster --listen 127.0.0.1:" + probePort);
     Typed bench =
         tour.start(

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class BoardPlan {
   private BoardPlan() {}
 
-  /** But for case, and for differences that nobody can see. */
-
   /** Those with a post there, or with no department all. Another spelling of it is an error. */
   static List<UserId> inDepartment(List<StaffList.Person> posts, @Nullable String department) {
     Set<UserId> found = new LinkedHashSet<>();

@@ -111,6 +111,7 @@ public final class BoardNotices {
     return found.stream().findAny();
   }
 
+  /** But for case, and for differences that nobody can see. */
   public static boolean isSameName(String one, String other) {
     return asSeen(one).equalsIgnoreCase(asSeen(other));
   }

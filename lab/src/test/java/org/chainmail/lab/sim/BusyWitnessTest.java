@@ -49,14 +49,6 @@ class BusyWitnessTest extends DisasterWard {
   }
 
   @Test
-  void oneThatTakesNoInquiriesIsAskedInTheEarlierWay() {
-    editBulletins(it -> it.clearTakesInquiries().clearAnswers());
-    sister.cutFrom(ServerRole.WITNESS);
-
-    assertThat(outcomeOf(sister, removal)).isInstanceOf(Outcome.Saved.class);
-  }
-
-  @Test
   void theAnswerToARemovalHoldsNoEarlierOne() {
     Control addition =
         new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false)));

@@ -4,11 +4,14 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Sending;
@@ -44,20 +47,24 @@ final class CrossingRules {
   static Stream<String> crossed(EventIndex ledger) {
     CrossingRules rules = new CrossingRules(ledger);
     Map<String, String> violations = new LinkedHashMap<>();
+    Set<DeviceView> hedging = new HashSet<>();
     for (Observation event : ledger.events()) {
       if (event instanceof Observation.Holds holds) {
         rules.heldFrom.put(new DeviceView(holds.device(), holds.conversation()), holds.from());
+      } else if (event instanceof Observation.CrossedErased it) {
+        hedging.add(new DeviceView(it.device(), it.conversation()));
       } else if (event instanceof Shown shown) {
+        boolean onlyErased = hedging.remove(new DeviceView(shown.device(), shown.conversation()));
         ledger
             .send(shown.send())
-            .flatMap(sending -> rules.faultOf(sending, shown))
+            .flatMap(sending -> rules.faultOf(sending, shown, onlyErased))
             .ifPresent(fault -> violations.putIfAbsent(shown.send(), fault + ": " + shown));
       }
     }
     return violations.values().stream();
   }
 
-  private Optional<String> faultOf(Sending sending, Shown shown) {
+  private Optional<String> faultOf(Sending sending, Shown shown, boolean onlyErased) {
     if (sending.conversation().equals(shown.conversation()) && shown.index() <= sending.seen()) {
       return Optional.of("placed ahead of entry " + sending.seen() + ", which its author had read");
     }
@@ -65,6 +72,12 @@ final class CrossingRules {
     if (sending.strict()
         && unseen.stream().anyMatch(it -> authorsIn(it, 0).findAny().isPresent())) {
       return Optional.of("a strict send was not placed straight after " + sending.seen());
+    }
+    if (shown.crossed() && onlyErased) {
+      // An erased remark cannot be told from a message, and this mark says so.
+      return unseen.stream().anyMatch(this::holdsErased)
+          ? Optional.empty()
+          : Optional.of("said to have crossed an erased entry, though it crossed none");
     }
     if (shown.crossed()) {
       return unseen.stream().allMatch(it -> holdsOnlyOwn(it, shown))
@@ -107,6 +120,11 @@ final class CrossingRules {
             part ->
                 receipted.getOrDefault(part, -1L)
                     > (part.equals(sending.conversation()) ? sending.seen() : 0));
+  }
+
+  private boolean holdsErased(Stretch stretch) {
+    return LongStream.range(stretch.after + 1, stretch.before)
+        .anyMatch(ledger.chain(stretch.conversation)::isErased);
   }
 
   private boolean showsAnother(Stretch stretch, Shown shown) {

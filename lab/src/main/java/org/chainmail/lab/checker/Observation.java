@@ -135,6 +135,10 @@ public sealed interface Observation {
   /** A device tells its listener that a message which it had announced as locked can be read. */
   record Unlocked(long at, String device, String conversation, long index) implements Observation {}
 
+  /** A device says of the message that it shows next that all which that crossed is erased. */
+  record CrossedErased(long at, String device, String conversation, long index)
+      implements Observation {}
+
   /** A device displays a message as a mark on another, such as an acknowledgement. */
   record Remarked(long at, String device, String conversation, long index, String hash)
       implements Claim {}

@@ -174,6 +174,15 @@ class PromiseTest {
   }
 
   @Test
+  void aMessageIsSaidToHaveCrossedAnErasedOneThoughNoneIsErased() {
+    events.add(new Observation.CrossedErased(40, "ann-1", WARD, 4));
+    events.add(shown("ann-1", 4, "bob", "why", true, false));
+    assertBroken(Promise.CROSSED);
+    events.add(new Observation.Erased(60, WARD, 2));
+    assertBroken();
+  }
+
+  @Test
   void aReadThatCatchesUpIsStale() {
     events.add(new Receipted(36, "bob-1", WARD, 4, "h4", "n1"));
     events.add(new Observation.CaughtUp(40, 35, "ann-1", WARD, 2));

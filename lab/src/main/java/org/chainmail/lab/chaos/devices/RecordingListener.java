@@ -96,6 +96,10 @@ public abstract class RecordingListener implements DeviceListener {
               new Observation.Remarked(at, name(), where, message.index(), prefix(message.hash())));
       return true;
     }
+    if (message.crossedOnlyErased()) {
+      String where = prefix(message.conversation());
+      record(at -> new Observation.CrossedErased(at, name(), where, message.index()));
+    }
     String text = textOf(message);
     record(
         at ->

@@ -143,7 +143,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     if (access.isMember(self)
         && access.calls(self, Optional.empty())
         && !message.author().equals(self)
-        && parts.clock.now().hospitalMillis() - message.atMillis()
+        && parts.clock.now().earliestMillis() - message.atMillis()
             < RecentMessages.SHIFT.toMillis()) {
       arrivals = arrivals == null ? new ArrivalReports(parts.steps, parts::readMarks) : arrivals;
       arrivals.onUrgent(message, access.members().size());

@@ -12,6 +12,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
@@ -252,8 +253,8 @@ public final class ConversationHistory implements MessageSource {
   }
 
   @Override
-  public long nowMillis() {
-    return parts.clock.now().hospitalMillis();
+  public DeviceTime time() {
+    return parts.clock.now();
   }
 
   @Override

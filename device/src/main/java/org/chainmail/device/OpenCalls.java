@@ -315,7 +315,7 @@ final class OpenCalls implements Wakes.Statements {
 
   /** Empty if this device has nothing to say of it, now or later. */
   private Wake state(Watched watched) {
-    long ageMillis = Math.max(0, now() - watched.sinceMillis);
+    long ageMillis = parts.clock.ageMillis(watched.sinceMillis);
     Wake last = lastStated.get(watched.place);
     if (last != null) {
       beingStated.put(watched.place, last.getSummonsesCount() == 0);
@@ -367,12 +367,13 @@ final class OpenCalls implements Wakes.Statements {
   }
 
   private Watched rested(Watched stated) {
-    long now = now();
     return stated.due(
         false,
-        now
+        now()
             + Math.clamp(
-                (now - stated.sinceMillis) / 10, SOONEST_AGAIN_MILLIS, LATEST_AGAIN_MILLIS));
+                parts.clock.ageMillis(stated.sinceMillis) / 10,
+                SOONEST_AGAIN_MILLIS,
+                LATEST_AGAIN_MILLIS));
   }
 
   private boolean isOld(Watched watched) {
@@ -380,7 +381,7 @@ final class OpenCalls implements Wakes.Statements {
   }
 
   private boolean isOld(long sinceMillis) {
-    return now() - sinceMillis > RecentMessages.SHIFT.toMillis();
+    return parts.clock.now().earliestMillis() - sinceMillis > RecentMessages.SHIFT.toMillis();
   }
 
   private long now() {

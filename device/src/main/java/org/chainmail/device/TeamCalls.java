@@ -159,7 +159,7 @@ public final class TeamCalls {
   }
 
   private boolean isOfThisShift(Kept call) {
-    return now() - call.atMillis < RecentMessages.SHIFT.toMillis();
+    return parts.clock.now().earliestMillis() - call.atMillis < RecentMessages.SHIFT.toMillis();
   }
 
   public Optional<TeamCall> find(SendId id) {

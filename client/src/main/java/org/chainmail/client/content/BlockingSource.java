@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.Item;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
@@ -42,8 +43,8 @@ final class BlockingSource implements MessageSource {
   }
 
   @Override
-  public long nowMillis() {
-    return Pages.await(device.time()).hospitalMillis();
+  public DeviceTime time() {
+    return Pages.await(device.time());
   }
 
   @Override

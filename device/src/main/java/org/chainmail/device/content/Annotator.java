@@ -99,7 +99,7 @@ final class Annotator {
       annotations = new Annotations(new Corrections(parts.ids(), parts::find), parts::whereElse);
       recent = new RecentMessages(me);
       // From the clock, so that a page which outlives the process sees a new revision.
-      revision = Math.max(revision + 1, 1000 * source.nowMillis());
+      revision = Math.max(revision + 1, 1000 * source.time().hospitalMillis());
       through = summary.shown();
       from = through + 1;
       last = null;

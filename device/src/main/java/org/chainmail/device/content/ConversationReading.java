@@ -89,12 +89,12 @@ public class ConversationReading {
    * delays none.
    */
   public Annotations annotationsSince(long index, Summary summary) {
-    long nowMillis = source.nowMillis();
+    long earliestMillis = source.time().earliestMillis();
     unfetchedLaterParts(summary).forEach(this::fetchWhole);
     while (true) {
       synchronized (this) {
         if (!readTowards(index, summary)) {
-          return annotations(summary, nowMillis);
+          return annotations(summary, earliestMillis);
         }
       }
     }
@@ -157,7 +157,8 @@ public class ConversationReading {
       List<PartsRead.Part> later = annotator.parts().later();
       Summary newest = later.isEmpty() ? summary : later.getLast().summary;
       Place head = new Place(newest.id(), Math.max(0, newest.shown()));
-      return annotations.written(draft, me, unsent, head, source.nowMillis() - age.toMillis());
+      return annotations.written(
+          draft, me, unsent, head, source.time().hospitalMillis() - age.toMillis());
     }
   }
 
@@ -166,12 +167,12 @@ public class ConversationReading {
    */
   public synchronized Overview overview(Summary summary) {
     ReadMark mark = source.readMark();
-    long nowMillis = source.nowMillis();
+    long earliestMillis = source.time().earliestMillis();
     Spans settled =
         mark.seen().plus(beforeAdmission(summary)).plus(Spans.of(0, mark.setAside() - 1));
     LongPredicate needsMore =
         from ->
-            annotator.recent().oldThrough(nowMillis) < 0
+            annotator.recent().oldThrough(earliestMillis) < 0
                 || (!unexamined(settled, from - 1).isEmpty()
                     && unreadCount(settled) < Unread.MOST_COUNTED);
     boolean complete = lookBack(summary, needsMore);
@@ -190,7 +191,7 @@ public class ConversationReading {
             annotator.recent().mentionsIn(spans),
             spans,
             Math.max(0, unchecked)),
-        annotations(summary, nowMillis));
+        annotations(summary, earliestMillis));
   }
 
   /** Records that these entries have been before the user's eyes. True if that is news. */
@@ -224,24 +225,24 @@ public class ConversationReading {
   public synchronized Sight sight(Function<ConversationId, ReadMark> also, long head) {
     Summary summary = source.summary();
     ReadMark mark = source.readMark().plus(also.apply(summary.id()));
-    long nowMillis = source.nowMillis();
-    Spans unseen = unseenOrUnexamined(mark, summary, nowMillis);
+    long earliestMillis = source.time().earliestMillis();
+    Spans unseen = unseenOrUnexamined(mark, summary, earliestMillis);
     Spans ahead =
         unseen.minus(Spans.of(0, known(mark.seen().plus(beforeAdmission(summary))).last()));
     long reached = ahead.isEmpty() ? summary.shown() : ahead.list().getFirst().from() - 1;
     reached = Math.max(0, Math.min(reached, head));
     return new Sight(
         reached,
-        unseen.minus(excused(mark, summary, nowMillis)).through(reached),
+        unseen.minus(excused(mark, summary, earliestMillis)).through(reached),
         missesEarlierPart(also, mark.setAside() > 0, summary));
   }
 
-  private Spans unseenOrUnexamined(ReadMark mark, Summary summary, long nowMillis) {
+  private Spans unseenOrUnexamined(ReadMark mark, Summary summary, long earliestMillis) {
     Spans seen = mark.seen().plus(beforeAdmission(summary));
     lookBack(
         summary,
         from ->
-            !unexamined(seen, from - 1).minus(excused(mark, summary, nowMillis)).isEmpty()
+            !unexamined(seen, from - 1).minus(excused(mark, summary, earliestMillis)).isEmpty()
                 && unreadCount(seen) < Unread.MOST_COUNTED);
     return unseen(seen).plus(unexamined(seen, examinedFrom() - 1));
   }
@@ -278,17 +279,17 @@ public class ConversationReading {
                 new ReadMark(
                     Spans.of(0, declared ? restored.lastAgreed() : -1),
                     setAside ? before.shown() + 1 : 0));
-    long nowMillis = source.nowMillis();
-    Spans unseen = old.unseenOrUnexamined(mark, before, nowMillis);
-    return !unseen.minus(old.excused(mark, before, nowMillis)).isEmpty()
+    long earliestMillis = source.time().earliestMillis();
+    Spans unseen = old.unseenOrUnexamined(mark, before, earliestMillis);
+    return !unseen.minus(old.excused(mark, before, earliestMillis)).isEmpty()
         || (!declared
             && (before.head().index() < restored.lastAgreed()
                 || old.missesEarlierPart(also, mark.setAside() > 0, before)));
   }
 
   /** What is skipped without crossing: set aside and over a shift old, or past the bound. */
-  private Spans excused(ReadMark mark, Summary summary, long nowMillis) {
-    long old = Math.min(mark.setAside() - 1, annotator.recent().oldThrough(nowMillis));
+  private Spans excused(ReadMark mark, Summary summary, long earliestMillis) {
+    long old = Math.min(mark.setAside() - 1, annotator.recent().oldThrough(earliestMillis));
     return Spans.of(0, Math.max(old, horizon(summary) - 1));
   }
 
@@ -342,7 +343,7 @@ public class ConversationReading {
         part.members(), user -> !part.unconfirmed().contains(user) && !part.isOnlyKeeper(user));
   }
 
-  private Annotations annotations(Summary summary, long nowMillis) {
+  private Annotations annotations(Summary summary, long earliestMillis) {
     annotator.takeServices();
     annotator
         .annotations()
@@ -352,7 +353,7 @@ public class ConversationReading {
                 .toList());
     annotator
         .annotations()
-        .update(answerable(summary), annotator.recent().oldThrough(nowMillis), summary.duty());
+        .update(answerable(summary), annotator.recent().oldThrough(earliestMillis), summary.duty());
     boolean isBackup = summary.duty().filter(role -> role.nextCalled().contains(me)).isPresent();
     annotator
         .annotations()

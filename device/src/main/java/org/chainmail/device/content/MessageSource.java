@@ -3,6 +3,7 @@ package org.chainmail.device.content;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
@@ -19,8 +20,7 @@ public interface MessageSource {
 
   Summary summary();
 
-  /** By the hospital's time. */
-  long nowMillis();
+  DeviceTime time();
 
   /** Throws if the device lacks them, and cannot have them in time. */
   List<Item> between(long from, long through);

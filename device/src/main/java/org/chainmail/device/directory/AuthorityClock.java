@@ -45,6 +45,7 @@ public final class AuthorityClock implements Revocations.Clock {
 
   private final Runnable onCorrected;
   private final Task patience;
+  private final ClockLeaps leaps = new ClockLeaps();
 
   /** How far the device's clock is behind the authority's. */
   private long lagMillis;
@@ -118,9 +119,21 @@ public final class AuthorityClock implements Revocations.Clock {
     followSettings();
     long wallMillis = steps.wallMillis();
     long error = Math.min(Math.max(0, -lagMillis), wallMillis - (steps.nowMillis() + floorMillis));
-    return Math.abs(error) > NEGLIGIBLE_MILLIS
-        ? new DeviceTime(wallMillis - error, error)
-        : new DeviceTime(wallMillis, 0);
+    long heeded = Math.abs(error) > NEGLIGIBLE_MILLIS ? error : 0;
+    long hospitalMillis = wallMillis - heeded;
+    return new DeviceTime(
+        hospitalMillis, heeded, hospitalMillis - leaps.aheadMillis(steps.nowMillis()));
+  }
+
+  /** The time since a date, less any by which the authority's clock may have been set since. */
+  public long ageMillis(long dateMillis) {
+    return leaps.leastAge(now().hospitalMillis() - dateMillis, steps.nowMillis());
+  }
+
+  private void noteLeap() {
+    leaps.note(
+        new ClockLeaps.Reading(now().hospitalMillis(), steps.wallMillis(), steps.nowMillis()),
+        checked);
   }
 
   public Reading read() {
@@ -180,6 +193,7 @@ public final class AuthorityClock implements Revocations.Clock {
     } else {
       checked = true;
     }
+    noteLeap();
   }
 
   private void raiseFloor(long millis) {
@@ -220,6 +234,7 @@ public final class AuthorityClock implements Revocations.Clock {
   }
 
   private void onAsked() {
+    noteLeap();
     asking = false;
     askAtMillis = steps.nowMillis() + steps.jittered(ASK_AGAIN_MILLIS);
     endWait();

@@ -191,7 +191,7 @@ public final class Escalations {
   }
 
   private boolean isOld(long atMillis) {
-    return clock.now().hospitalMillis() - atMillis > RecentMessages.SHIFT.toMillis();
+    return clock.now().earliestMillis() - atMillis > RecentMessages.SHIFT.toMillis();
   }
 
   private static List<Watched> stored(DeviceStore store) {

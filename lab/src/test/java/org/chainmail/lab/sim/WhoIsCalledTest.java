@@ -542,6 +542,43 @@ class WhoIsCalledTest extends DisasterWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "called by devices that started after the leap")
+  void aCallIsNoOlderOnDevicesThatStartAfterTheAuthoritysClockWasPutForward() {
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    site.authority().machine().shiftClock(Duration.ofHours(13).toMillis());
+    world.runFor(Duration.ofMinutes(30));
+    for (SimulatedDevice device : List.of(sister, doctor, nurse)) {
+      device.machine().kill();
+      device.start();
+    }
+    world.runFor(Duration.ofMinutes(1));
+
+    paging.loseOpenCalls();
+    world.runFor(Duration.ofMinutes(6));
+
+    assertThat(calledFor(call))
+        .as("called by devices that started after the leap")
+        .contains(doctor.user());
+  }
+
+  @Test
+  void aCallIsNoOlderOnDevicesThatFollowTheAuthoritysClockForward() {
+    Message call = call(ward, Content.of("Bed 4").asUrgent());
+    site.authority().machine().shiftClock(Duration.ofHours(13).toMillis());
+    world.runFor(Duration.ofMinutes(30));
+    for (SimulatedDevice device : List.of(sister, doctor, nurse)) {
+      assertThat(now(device, DeviceCore::time).errorMillis()).as("it has followed").isNegative();
+    }
+
+    paging.loseOpenCalls();
+    add(locum);
+    world.runFor(Duration.ofMinutes(6));
+
+    assertThat(calledFor(call)).containsExactly(doctor.user(), nurse.user(), locum.user());
+    assertThat(owing(call)).containsExactlyInAnyOrderElementsOf(calledFor(call));
+  }
+
+  @Test
   void callsOutlastAStartWithAClockThatIsFarBehind() {
     callAndAllLeave();
     site.authority().machine().shiftClock(-Duration.ofDays(400).toMillis());

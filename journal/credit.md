@@ -6,6 +6,7 @@ This is a design and its model. It is not built yet, and the list at the end say
 
 Each gateway loop keeps a `Window` for each shard and each of three lanes, and sizes it by how late its probes come back. That is 864 estimators for the hospital, and each sees only the sum of the path, the disk and every queue.
 So a slow disk looks like an overload, a takeover looks like a surge, and each got a rule of its own. With a site cut off at a million devices, sends stood for seconds at gateways while the sequencer's queue stayed under 10 ms.
+In the [first traced run](where-the-time-goes.md), turnstiles were 825 ms of the slowest 1%'s 2,700.
 
 ## Options
 
@@ -40,6 +41,7 @@ Equal shares did well enough in every case, so gateways need not report their ba
 
 - When gateways are the limit, rule 3 swings between stop and go, and the backlog clears 11% later. Forwarding a trickle while behind may mend that.
 - The slow gateway has no senders of its own. Under rule 3 they would starve, so its devices must leave or get that trickle.
+- Its links are steady and its gateways equally loaded. On starved hosts a hop took 200 ms at times, and one feed can need a whole budget. So a loop needs a floor of about 64 units, and the leader should divide the budget among those who are using theirs.
 - The leader is one processor, so rule 2's wait for the applying thread is not modelled. Nor are repeats, races, a full network, or today's `Window`, whose cases are in `TurnstileTest`.
 
 ## What is left

@@ -48,3 +48,21 @@ So the requests no longer follow the devices, but about 60 bytes for each device
 
 `StreamTest` runs two real replicas through handovers, full links, changes of members, imports and wishes, with marks from the past and marks that a lie has altered, against books of its own.
 In the simulation `MarkAudit` compares every accepted mark with a listing from the store, under all its faults and lies.
+
+## At full size
+
+**The question.** With this and the [new rule for slow leaders](judging-a-leader.md), does a leader on a starved host still keep its shard, and what is then left of the slowest 1%? Only many machines lose their time unevenly, so it takes the hospital on 75 of them.
+
+[That page](where-the-time-goes-with-streams.md) has the runs. The first showed a flaw: each link was charged all the output that waited for the witnesses, so a wait of about 70 ms sent every gateway to the thread that catches up. There were 123 such catch-ups with no change of leader, of up to 250 ms at the median. Each is now charged its share.
+
+A model that had not written the code found another by reading. A kept frame held its whole change, recipients and all, and was weighed without them: 65 times too lightly in a ward of 10,000.
+
+## What a cut asks of the shards
+
+`health-system.json`, shortened, at a scale of 0.004 with 12 shards and 6 gateways, and the first leader's site cut off. One run on an overloaded machine, so only the counts mean anything.
+In the 8 s after the cut, 793 devices were taken over. Their 10,028 marks went in 214 requests, and 15 of them needed a listing or a scan, though four shards had new leaders. Another 573 syncs went singly because somebody waited for them, and those now go with the rest.
+0.6.0 made 11,169 requests in a like run. It was not repeated with 2 shards.
+
+## What it costs during an upgrade
+
+Below level 4, marks go singly and a takeover's syncs are no longer spread out. A device of 0.6.0 on a gateway of 0.6.0 gets no replay from a new leader, so a push that died with its old gateway can be up to 10 s late. Neither was measured.

@@ -1,0 +1,42 @@
+# When a leader gives way
+
+## The problem
+
+At full size the lead moved when it should not, and stayed when it should have moved.
+
+- **One gateway stalled for 2.5 s, and three of four leaders handed over and back.** The stores gave up their links to it up to 1.3 s apart, and a leader that reached one node fewer than its follower counted as worse.
+- **A leader whose host took half of its time kept its shard,** in [both traced runs](where-the-time-goes.md), while sends stood for seconds. [On one machine](hard-cases-on-one-machine.md) two slow stores show the same.
+
+There were two causes for the second. A leader moved only once the meta group's leader had named it *the* slowest store, four times slower than the next, so a second slow store hid the first.
+And the delay was that of a third of the probes. If a host takes 38% of the time in pauses of 20 ms, that is about 3 ms (computed), and four pauses of 25 ms seldom come in a row.
+
+## Being cut off
+
+| Option | Verdict |
+|---|---|
+| Wait longer before trusting a difference | Any length is a guess, and a leader that is really cut off waits as long |
+| Never move for gateways | With three nodes that do both jobs, one broken link would strand a third of the devices' first choice |
+| **Count only gateways that the other replica still hears, and need a third of them** | Chosen. A replica suspects a silent node after about 100 ms, long before any link is given up |
+
+## Being slow
+
+A handover now costs [no replay](streams-and-marks.md), so it needs no judge. The leader compares itself with each replica that keeps up, and goes to the quickest.
+
+The name had also been the brake against slowness that moves with the load. `Restlessness` is the brake now. It counts changes of term, which every replica sees.
+In a test where whoever leads is grossly slow, the lead moves fewer than 8 times in the first minute, and fewer than 4 times a minute later on.
+
+| What a pause counts for | Verdict |
+|---|---|
+| Four in a row, as before | Misses random pauses |
+| The share of time lost | A host that takes 20% in slices of 1 ms harms nobody |
+| A high percentile of a timer's lateness | Needs 2 s of samples before it can forgive one pause |
+| **The square of its length, fading over a second** | Chosen. It is in proportion to the mean wait of a message. In a seeded test a loss of 38% counts as slow over 95% of the time, 20% over half, and 2% under a tenth |
+
+The two changes were not timed apart.
+
+## What is left
+
+- A node that is short of processor time without long pauses shows it only in its queues, and those are not in its delay. The age of its oldest unapplied command and unwritten push should be.
+- Gateways are still named one at a time, against the next slowest, after a watch of up to 10 s. At full size two gateways that lost 25% and 31% of their time kept most of their devices, and were behind a third of the slowest 1%.
+  Moving devices is now cheap, so the same comparison with a brake should replace the watch and the rests.
+- A healed site's devices come back by their own random timers, whether or not there is room, and each lost spare costs a full handshake. The plan is that a gateway grants returns: it answers a spare's ping with "not now" while its own pushes wait, takes handshakes only then too, and resumes TLS sessions.

@@ -24,7 +24,7 @@ class BacklogIT extends SharedWard {
   static void postReports() {
     ward.enroll("lab", "bot", "reader");
     reports = ward.create("lab", "Reports", "bot,reader");
-    ward.as("lab", "send", reports, "-")
+    ward.as("lab", "send", reports, "-", "--wait=600")
         .input(
             IntStream.range(0, REPORTS)
                 .mapToObj(it -> "report " + it + ":" + " no growth".repeat(10_000))

@@ -81,6 +81,9 @@ class EveryOptionIT {
 
   private static String valueFor(OptionSpec option) {
     Class<?> kind = option.auxiliaryTypes()[0];
+    if (option.typeInfo().isMap()) {
+      return "n1=3";
+    }
     if (kind.isEnum()) {
       return kind.getEnumConstants()[0].toString();
     }

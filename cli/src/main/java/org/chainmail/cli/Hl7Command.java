@@ -9,6 +9,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Device;
 import org.chainmail.connectors.hl7.ForgottenPosts;
 import org.chainmail.connectors.hl7.Hl7Message;
@@ -99,10 +100,7 @@ final class Hl7Command extends DeviceAction {
             json
                 ? new JsonObject().put("event", "dropped").put("bytes", bytes).toString()
                 : QueuedLog.noticeOf(bytes));
-    if (device.level().get().isBelow(Level.FOUR)) {
-      tell(
-          "Until the hospital is at level 4, any device of 0.6.0 shows reports without their marks.");
-    }
+    requireReadersOfMarks(device);
     Optional<Tls> tls = tls();
     DeviceChat chat = new DeviceChat(device, patience);
     WardRoutes routes =
@@ -124,6 +122,22 @@ final class Hl7Command extends DeviceAction {
       throw new CommandFailure(noAnswer());
     } finally {
       searching.interrupt();
+    }
+  }
+
+  /** A device of 0.6.0 shows no marks, so a corrected result would seem to it to stand. */
+  private void requireReadersOfMarks(Device device)
+      throws InterruptedException, ExecutionException {
+    if (device.level().get().isBelow(Level.FOUR)) {
+      await(device.refresh()); // The level may have risen since the device last ran.
+    }
+    if (device.level().get().isBelow(Level.FOUR)) {
+      throw new CommandFailure(
+          """
+          Not starting below feature level 4, since a device of 0.6.0 would show a corrected result unmarked.
+          Keep the listener of 0.6.0 until the rise. Then stop it, run 'chainmail cluster level 4', and start this one. \
+          The laboratory queues its results meanwhile.\
+          """);
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.chainmail.connectors.operations.Exit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,7 @@ class Hl7UpgradeIT {
       }
       old.onCluster("down").succeeds();
       next.onCluster("up", "--detach", "--no-demo").succeeds();
+      next.onCluster("cluster", "level", "4", "--shut-out=2").succeeds();
 
       try (var listener = new Hl7Listener(next, folder, "--to", chat)) {
         assertThat(listener.send(sodium.replace("131", "13"))).contains("MSA|AE");
@@ -91,6 +93,9 @@ class Hl7UpgradeIT {
             .map(listener::send)
             .allMatch(it -> it.contains("MSA|AA"));
       }
+      old.onCluster("down").succeeds();
+      next.onCluster("up", "--detach", "--no-demo").succeeds();
+      next.onCluster("cluster", "level", "4", "--shut-out=2").succeeds();
 
       try (var listener = new Hl7Listener(next, folder, "--to", chat)) {
         assertThat(List.of(result(4, "OBX|1|NM|K||4.1||||||W"), culture(5, "C", "Klebsiella")))
@@ -108,6 +113,30 @@ class Hl7UpgradeIT {
               "corrected #7",
               "corrected #2",
               "unstated #5, unstated #4, unstated #3");
+    }
+  }
+
+  @Test
+  void belowLevelFourItDoesNotStartAndTheOldListenerCanGoOn() throws IOException {
+    try (Ward next = new Ward(folder)) {
+      Ward old = next.onRelease("0.6.0");
+      old.up("--nodes=1");
+      old.enroll("alice", "lab");
+      String chat = old.create("alice", "Ward 7", "lab");
+      try (var listener = new Hl7Listener(old, folder, "--to", chat)) {
+        assertThat(listener.send(result(1, "OBX|1|NM|K||6.9||||||F"))).contains("MSA|AA");
+      }
+      old.onCluster("down").succeeds();
+      next.onCluster("up", "--detach", "--no-demo").succeeds();
+
+      Typed early = next.as("lab", "hl7", "--port=0", "--to", chat).exitsWith(Exit.ERROR);
+
+      assertThat(early.out()).isEmpty();
+      assertThat(early.err()).contains("Keep the listener of 0.6.0", "chainmail cluster level 4");
+      try (var listener = new Hl7Listener(old, folder, "--to", chat)) {
+        assertThat(listener.send(result(2, "OBX|1|NM|K||4.1||||||C"))).contains("MSA|AA");
+      }
+      assertThat(old.read("alice", chat).getFirst().get("corrected_by").asInt()).isEqualTo(2);
     }
   }
 

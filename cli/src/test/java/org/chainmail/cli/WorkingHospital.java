@@ -71,9 +71,9 @@ abstract class WorkingHospital extends RecordedHospital {
     allIsShownAsItWas();
     theOutboxEnds();
     thePipeRepeatsNothing();
-    theListenerRemembersItsReports();
 
     ward.onCluster("cluster", "level", "" + Level.NEWEST.number(), "--shut-out=6").succeeds();
+    theListenerRemembersItsReports();
     ward.as("bob", "send", chat("ward"), "after the rise", "--file=scan.bin").succeeds();
     assertThat(bodies("alice", "ward")).endsWith("after the rise");
     await().atMost(Typed.PATIENCE).until(() -> ward.status().at("/backup/complete").asBoolean());

@@ -14,7 +14,6 @@ import org.chainmail.lab.sim.devices.Question;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.relay.DeviceFrame;
 
 /** With nothing to do, devices fall silent. One that does not is polling, or going in circles. */
 final class Silence {
@@ -44,10 +43,8 @@ final class Silence {
       SimulatedDevice device = each.getKey();
       Set<ConversationId> lacked = lostKeysOf(device);
       Set<String> wishers = wishersKnownTo(device);
-      int renewals = 0; // A page in use says so once a minute.
       for (Question question : device.questionsSince(each.getValue())) {
-        boolean isRenewal = question.kind() == DeviceFrame.KindCase.WATCHING && ++renewals == 1;
-        if (!isRenewal && !seeksALostKey(question, lacked, wishers)) {
+        if (!question.renewsAWatch() && !seeksALostKey(question, lacked, wishers)) {
           return Optional.of(
               new Observation.Trouble(
                   site.world().millis(), device.name(), "it never falls idle: " + question));

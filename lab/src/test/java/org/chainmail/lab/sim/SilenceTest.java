@@ -33,10 +33,10 @@ class SilenceTest {
   }
 
   private static Question lookUp(String... users) {
-    return new Question(KindCase.LOOKUP, Optional.empty(), List.of(users));
+    return new Question(KindCase.LOOKUP, Optional.empty(), List.of(users), false);
   }
 
   private static Question about(KindCase kind, ConversationId id) {
-    return new Question(kind, Optional.of(id), List.of());
+    return new Question(kind, Optional.of(id), List.of(), false);
   }
 }

@@ -10,10 +10,13 @@ import org.chainmail.wire.relay.DeviceFrame;
 
 /** The kind of a request to the relay, the conversation that it names, and whom it looks up. */
 public record Question(
-    DeviceFrame.KindCase kind, Optional<ConversationId> conversation, List<String> users) {
-  static Question in(DeviceFrame frame) {
+    DeviceFrame.KindCase kind,
+    Optional<ConversationId> conversation,
+    List<String> users,
+    boolean renewsAWatch) {
+  static Question in(DeviceFrame frame, boolean renewsAWatch) {
     return new Question(
-        frame.getKindCase(), conversationIn(frame), frame.getLookup().getUsersList());
+        frame.getKindCase(), conversationIn(frame), frame.getLookup().getUsersList(), renewsAWatch);
   }
 
   /** For a frame in either direction. */

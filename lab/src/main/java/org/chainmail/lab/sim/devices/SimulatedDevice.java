@@ -85,6 +85,7 @@ public final class SimulatedDevice implements Program {
   private String lastHeardFrom = "";
   private boolean liedToOnSpares;
   private final List<Question> questions = new ArrayList<>();
+  private final Watch watch = new Watch();
   private final Map<Integer, Question> questionsByNumber = new HashMap<>();
 
   /** Enrols it. It does not run yet. */
@@ -318,7 +319,7 @@ public final class SimulatedDevice implements Program {
 
   void onRequest(DeviceFrame frame, Set<Hash> knownRevocations) {
     if (!frame.hasPing()) {
-      questions.add(Question.in(frame));
+      questions.add(Question.in(frame, watch.isRenewedBy(frame, world.millis())));
     }
     if (!frame.hasPing() && frame.getRequest() != 0) {
       questionsByNumber.put(frame.getRequest(), questions.getLast());

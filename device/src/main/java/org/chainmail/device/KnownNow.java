@@ -7,6 +7,7 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Place;
+import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.Request;
 import org.chainmail.protocol.ConversationId;
@@ -44,6 +45,14 @@ record KnownNow(DeviceCore device, DeviceParts parts, Addresses addresses) {
 
   static boolean mayUndo(Request request) {
     return request.deed() instanceof Deed.Tag || request.deed() instanceof Deed.Members;
+  }
+
+  /** Whether whatever the device learns of this conversation from now on is news. */
+  boolean isUpToDateOn(Address address) {
+    List<ConversationId> held = addresses.held(address);
+    return !held.isEmpty()
+        && parts.readiness.isUpToDate()
+        && parts.conversations.get(parts.wardParts.line(held.getLast()).getLast()).gap.isCurrent();
   }
 
   /** Has a change undo nothing that the device has yet to hear of. */

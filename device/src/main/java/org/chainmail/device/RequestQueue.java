@@ -51,7 +51,7 @@ public final class RequestQueue {
   /** For how long a file that is still being read may hold up another process. */
   private static final long READING_MILLIS = 5000;
 
-  /** Changes have no dates. Those that the relay reports this soon count as earlier ones. */
+  /** Changes have no dates. A device that is behind takes those it learns this soon as earlier. */
   private static final long PROMPTLY_MILLIS = 5000;
 
   private final DeviceCore device;
@@ -343,9 +343,9 @@ public final class RequestQueue {
     }
   }
 
-  /** The device may be behind, and what it has missed came before the request. */
+  /** If the device is behind, what it has missed came before the request. */
   private void askWhatCameEarlier(Request request) {
-    if (!KnownNow.mayUndo(request)) {
+    if (!KnownNow.mayUndo(request) || known().isUpToDateOn(request.to())) {
       return;
     }
     long askedMillis = steps.nowMillis();

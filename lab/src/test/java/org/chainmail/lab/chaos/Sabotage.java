@@ -48,7 +48,7 @@ enum Sabotage {
         rewrite(classes, "org.chainmail.protocol.ChainRules", "headerFault", allowRepeatedSeqs());
         rewrite(classes, "org.chainmail.relay.shard.Sequencer", "route", forgetLastSeq());
         // A replayed push or a read could show the sender its run before its retry is answered.
-        rewrite(classes, "org.chainmail.relay.shard.RecentPushes", "between", returnEmpty());
+        rewrite(classes, "org.chainmail.relay.shard.Trails", "between", returnEmpty());
         rewrite(classes, "org.chainmail.relay.shard.Leadership", "read", sleepFirst());
         // After a break a device would read what it has missed before it signs again.
         rewrite(classes, "org.chainmail.device.sending.ConditionCheck", "maySign", answer(true));

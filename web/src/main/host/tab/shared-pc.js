@@ -67,7 +67,7 @@ export function watchStay(name, expiresAt) {
 
 function signOut() {
   const unfinished = [...state.conversations.values()].filter(
-    (each) => each.pending + each.went + unknownIn(each) + unsentIn(each) > 0 || draftPreview(each.id),
+    (each) => each.pending + each.went + unknownIn(each) + unsentIn(each) > 0 || draftPreview(each),
   );
   // What an earlier stay left may be in a conversation that has yet to be listed.
   const unsent = lockedStays().find(({ name }) => name === stay)?.unsent ?? 0;

@@ -36,6 +36,8 @@ final class MetricHelp implements MeterFilter {
           entry("replicas.damaged", "Replicas that were set aside as damaged, to be rebuilt"),
           entry("programs.shut.out", "Dials by programs that are too old for the feature level"),
           entry("requests.turned.away", "Devices' requests that were turned away as busy"),
+          entry("resume.devices", "Marks that a leader has answered with just the missed pushes"),
+          entry("resume.requests", "Requests in which gateways have brought devices' marks"),
           entry("revocation.head.age", "Time since the authority dated the revocation list"),
           entry("snapshots.fetched", "Snapshots that replicas here have fetched to catch up"),
           entry("spare.connections", "Idle connections of devices that other nodes serve"),

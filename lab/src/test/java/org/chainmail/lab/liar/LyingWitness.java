@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
+import org.chainmail.wire.witness.Inquiry;
 import org.chainmail.wire.witness.Post;
 
 /**
@@ -79,17 +81,23 @@ final class LyingWitness implements AutoCloseable {
         .setRevocationHead(directory.getRevocationHead());
   }
 
-  private Dossier dossier(ByteString conversation, UserId user, Post post) {
+  private Dossier dossier(ByteString conversation, UserId user, List<ByteString> revoked) {
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(conversation);
     SignedHead head = vouchers.get(user);
     if (head != null) {
       dossier.addSignedHeads(Protos.bytes(head.encode()));
     }
-    post.getRevokedList().stream()
-        .filter(asked -> disclaims && asked.getConversation().equals(conversation))
-        .flatMap(asked -> asked.getDevicesList().stream())
-        .forEach(device -> dossier.addDatingsBuilder().setDevice(device));
+    if (disclaims) {
+      revoked.forEach(device -> dossier.addDatingsBuilder().setDevice(device));
+    }
     return dossier.build();
+  }
+
+  private static List<ByteString> revokedIn(Post post, ByteString conversation) {
+    return post.getRevokedList().stream()
+        .filter(asked -> asked.getConversation().equals(conversation))
+        .flatMap(asked -> asked.getDevicesList().stream())
+        .toList();
   }
 
   private FrameHandler admit(Connection connection, Certificate device) {
@@ -100,7 +108,14 @@ final class LyingWitness implements AutoCloseable {
         Bulletin.Builder answer = bulletin();
         Post post = Post.parseFrom(ByteBufUtil.getBytes(frame));
         for (ByteString asked : post.getAsksList()) {
-          answer.addDossiers(dossier(asked, device.subject(), post));
+          answer.addDossiers(dossier(asked, device.subject(), revokedIn(post, asked)));
+        }
+        for (Inquiry inquiry : post.getInquiriesList()) {
+          answer
+              .addAnswersBuilder()
+              .setNumber(inquiry.getNumber())
+              .addDossiers(
+                  dossier(inquiry.getConversation(), device.subject(), inquiry.getRevokedList()));
         }
         connection.send(answer.build());
       }

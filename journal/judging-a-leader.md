@@ -32,11 +32,25 @@ In a test where whoever leads is grossly slow, the lead moves fewer than 8 times
 | A high percentile of a timer's lateness | Needs 2 s of samples before it can forgive one pause |
 | **The square of its length, fading over a second** | Chosen. It is in proportion to the mean wait of a message. In a seeded test a loss of 38% counts as slow over 95% of the time, 20% over half, and 2% under a tenth |
 
-The two changes were not timed apart.
+## What it gained
+
+[At full size](where-the-time-goes-with-streams.md), a store that lost 57% of its time gave up its shard in the first second, where the old rule left it there for 49. A stalled gateway moved no leader.
+
+**On one machine with light shards it gained nothing that the runs can show.** This is 0.12 of `short-shift.json` on 6 stores, 4 shards and 6 gateways, with two servers losing 38% and 20% of their time and one stalling every 10 s.
+0.6.0 and `ef58c49a` took turns on a quiet machine. The latter also has streams and marks, the trace and a generator that stalls less, and none of these was timed apart. Times are in ms.
+
+| Seed | p99: 0.6.0 | New | Worst second: 0.6.0 | New | Median second: 0.6.0 | New | Changes of leader: 0.6.0 | New | Relay cores: 0.6.0 | New |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Spoiled by its host | 171 | | 1,246 | | 83 | | 6 | | 8.8 |
+| 2 | 128 | 153 | 931 | 952 | 72 | 70 | 3 | 8 | 7.9 | 8.5 |
+| 3 | 332 | 331 | 924 | 1,215 | 107 | 67 | 0 | 1 | 8.6 | 8.7 |
+
+With seed 3, 0.6.0's ten seconds of about 250 are gone. But the worst seconds are no better, and two are worse. They are about as long as it takes to give up a link, so the guess is that a lightly loaded gateway's stall is noticed only then. That was not traced.
 
 ## What is left
 
 - A node that is short of processor time without long pauses shows it only in its queues, and those are not in its delay. The age of its oldest unapplied command and unwritten push should be.
 - Gateways are still named one at a time, against the next slowest, after a watch of up to 10 s. At full size two gateways that lost 25% and 31% of their time kept most of their devices, and were behind a third of the slowest 1%.
-  Moving devices is now cheap, so the same comparison with a brake should replace the watch and the rests.
+  In a later run, none of several starved gateways was relieved. Moving devices is now cheap, so the same comparison with a brake should replace the watch and the rests.
+- An election may choose a replica that is known to be slow. At full size one did, and handed over 2.7 s later.
 - A healed site's devices come back by their own random timers, whether or not there is room, and each lost spare costs a full handshake. The plan is that a gateway grants returns: it answers a spare's ping with "not now" while its own pushes wait, takes handshakes only then too, and resumes TLS sessions.

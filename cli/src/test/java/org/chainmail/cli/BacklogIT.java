@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,14 @@ class BacklogIT extends SharedWard {
   static void postReports() {
     ward.enroll("lab", "bot", "reader");
     reports = ward.create("lab", "Reports", "bot,reader");
-    ward.as("lab", "send", reports, "-", "--wait=600")
-        .input(
-            IntStream.range(0, REPORTS)
-                .mapToObj(it -> "report " + it + ":" + " no growth".repeat(10_000))
-                .toList())
-        .succeeds();
+    List<String> lines =
+        IntStream.range(0, REPORTS)
+            .mapToObj(it -> "report " + it + ":" + " no growth".repeat(10_000))
+            .toList();
+    // In parts, so that none outlasts its expiry on a busy machine.
+    for (List<String> part : Lists.partition(lines, REPORTS / 4)) {
+      ward.as("lab", "send", reports, "-").input(part).succeeds();
+    }
   }
 
   @Test

@@ -215,16 +215,18 @@ class PagerIT {
                     .formatted(chat)))
         .contains("\"index\":1");
 
+    // A query does not hold up the withdrawal, so it must have its answer first.
+    assertThat(piped("{'op':'reached',%s,'index':1}".formatted(chat)))
+        .contains("\"stage\"")
+        .doesNotContain("error");
     assertThat(
             piped(
-                "{'op':'reached',%s,'index':1}".formatted(chat),
                 "{'op':'mute',%s}".formatted(chat),
                 "{'op':'off_duty','until':'%sZ','cover':'nurse'}".formatted(inHours(1)),
                 "{'op':'on_duty'}",
                 "{'op':'duty','user':'nurse'}",
                 "{'op':'withdraw',%s,'index':1}".formatted(chat),
                 "{'op':'tag',%s,'patient':'Jo','patient_number':'9'}".formatted(chat)))
-        .contains("\"stage\"")
         .containsSubsequence(
             "\"muted\":true", "\"cover\":\"nurse\"", "\"off_until\":null", "\"off_until\":null")
         .containsSubsequence("\"index\":2", "\"index\":3")

@@ -173,6 +173,8 @@ public final class RosterCheck {
     }
     replay.steps().reversed().stream()
         .filter(RosterStep::needsAdmin)
+        // A thief could cite any roster, and disowning that step would not undo its seats.
+        .filter(step -> !verifier.isRevoked(step.device()))
         .map(RosterStep::sender)
         .distinct()
         .limit(ADMINS_TRIED)

@@ -88,7 +88,9 @@ class AdversaryTest extends RestoreStory {
   private int firstGuardedAttempt;
 
   static LongStream seeds() {
-    return LongStream.range(SEED, SEED + COUNT);
+    // In the last two, a thief signs the first link of a chain from version 1.
+    return LongStream.concat(LongStream.range(SEED, SEED + COUNT), LongStream.of(74, 76))
+        .distinct();
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -54,3 +54,9 @@ With seed 3, 0.6.0's ten seconds of about 250 are gone. But the worst seconds ar
   In a later run, none of several starved gateways was relieved. Moving devices is now cheap, so the same comparison with a brake should replace the watch and the rests.
 - An election may choose a replica that is known to be slow. At full size one did, and handed over 2.7 s later.
 - A healed site's devices come back by their own random timers, whether or not there is room, and each lost spare costs a full handshake. The plan is that a gateway grants returns: it answers a spare's ping with "not now" while its own pushes wait, takes handshakes only then too, and resumes TLS sessions.
+
+## Two verdicts that changed
+
+0.6.0 called neither of these slow: a stop of 60 ms after each 300 ms, and one of 20 ms after each 10 ms. Both are now gross,
+so the shard is handed over if another replica does better. Each delays far more than 1% of the messages. The cost is more
+changes of leader on a busy host: 8 against 3, and 1 against 0, in the two sound pairs of runs on one machine. `StoppagesTest` pins both.

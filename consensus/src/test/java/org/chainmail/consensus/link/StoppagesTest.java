@@ -34,6 +34,14 @@ class StoppagesTest {
     assertThat(slowness()).isEqualTo(Slowness.NONE);
   }
 
+  /** Either delays far more than 1% of the messages, and another node would do better. */
+  @ParameterizedTest
+  @CsvSource({"300, 60", "10, 20"})
+  void losingASixthOfTheTimeInLongStopsOrMostOfItInShortOnesIsGross(int runs, int stands) {
+    recognitions(200, runs, stands);
+    assertThat(slowness()).isEqualTo(Slowness.GROSS);
+  }
+
   /** Its pauses average 20 ms, and a beat notices only the rest of one. */
   @ParameterizedTest
   @CsvSource({"0.38, 0.95, 1", "0.2, 0.5, 1", "0.02, 0, 0.1"})

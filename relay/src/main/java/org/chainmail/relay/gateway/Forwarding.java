@@ -6,10 +6,10 @@ import org.chainmail.frames.Failures;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.relay.credit.Lanes;
 import org.chainmail.relay.gateway.OpenOffers.Outlook;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.Traffic;
-import org.chainmail.relay.timing.Lanes;
 import org.chainmail.relay.trace.Step;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -34,7 +34,17 @@ record Forwarding(
 
   @Override
   public long work() {
-    return Window.workOf(frame);
+    return workOf(frame);
+  }
+
+  /**
+   * Wraps that are pushed count only by their size. Their sender is charged for the largest ward,
+   * which is more than the usual credit, so each removal would stop all behind it.
+   */
+  static long workOf(DeviceFrame request) {
+    boolean pushes = request.getAppend().getPushWraps() || request.getGrant().getPushWraps();
+    return (pushes ? 1 + request.getAppend().getEntriesCount() : Allowance.tokensFor(request))
+        + Allowance.tokensForBytes(request.getSerializedSize());
   }
 
   @Override

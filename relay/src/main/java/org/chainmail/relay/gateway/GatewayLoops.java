@@ -21,11 +21,6 @@ import org.chainmail.relay.trace.Trace;
 
 /** Hands what leaders send to the loops that it concerns. Thread-safe. */
 final class GatewayLoops {
-  /** An election's backlog leaves about three times as fast as it came. */
-  private static final int BACKLOG_SLICES = 16;
-
-  private static final long SLICE_NANOS = 4_000_000;
-
   private final List<EventLoop> threads = new ArrayList<>();
   private final List<GatewayLoop> loops = new ArrayList<>();
   private final Trace trace;
@@ -111,14 +106,7 @@ final class GatewayLoops {
   }
 
   void onNewLeader(int shard) {
-    loops.forEach(loop -> loop.execute(() -> passBacklog(loop, shard)));
-  }
-
-  private static void passBacklog(GatewayLoop loop, int shard) {
-    loop.turnstiles().onNewLeader(shard, BACKLOG_SLICES);
-    for (int slice = 1; slice < BACKLOG_SLICES; slice++) {
-      loop.after(slice * SLICE_NANOS, () -> loop.turnstiles().passNextSlice(shard));
-    }
+    loops.forEach(loop -> loop.execute(() -> loop.turnstiles().onNewLeader(shard)));
   }
 
   /** Runs on each session's own loop. */

@@ -145,7 +145,7 @@ final class ShardRoute {
       watch.onOwed(nowNanos);
     }
     if (watch.onTick(nowNanos)) {
-      // With no number, so that no window takes it for its own.
+      // With no number, so that it returns no credit.
       probe(
           Probe.newBuilder()
               .setTraffic(Traffic.APPENDS)

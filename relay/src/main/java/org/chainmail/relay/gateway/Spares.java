@@ -24,9 +24,6 @@ final class Spares {
 
   private static final int SHORTEST_SPREAD_MILLIS = 1000;
 
-  /** A few devices' sends say little of a crowd's. */
-  private static final double MOST_GROWTH = 3;
-
   /** Less than this is not worth a device's search for the nearest zone. */
   private static final long FAR_NANOS = 4_000_000;
 
@@ -155,18 +152,14 @@ final class Spares {
     if (spares.isEmpty()) {
       return;
     }
-    double growth = Math.min(MOST_GROWTH, 1 + (double) spares.size() / sessions.count());
     // In one task of their loop, so that no push reaches a device ahead of the word.
     Multimaps.asMap(Multimaps.index(spares, Session::loop))
-        .forEach((loop, its) -> loop.execute(() -> takeOver(its, growth)));
+        .forEach((loop, its) -> loop.execute(() -> takeOver(its)));
   }
 
-  private void takeOver(List<Session> spares, double growth) {
+  private void takeOver(List<Session> spares) {
     List<Session> taken = sessions.takeOver(spares);
     taken.forEach(session -> session.send(TAKE_OVER));
     takenOver.increment(taken.size());
-    if (!taken.isEmpty()) {
-      taken.getFirst().loop().turnstiles().onTakeOver(growth);
-    }
   }
 }

@@ -3,16 +3,18 @@ package org.chainmail.relay.gateway;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.chainmail.relay.credit.Credit;
+import org.chainmail.relay.peer.Probe;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets requests on to a shard as fast as it serves them. The rest wait here, before anything has
- * been spent on them, and their senders take turns. Turning them away would bring them back again
- * and again, and that work would grow with the backlog.
+ * Lets requests on to a shard as far as its leader has granted {@link Credit}. The rest wait here,
+ * before anything has been spent on them, and their senders take turns. Turning them away would
+ * bring them back again and again, and that work would grow with the backlog.
  *
  * <p>Sends are kept until a probe behind them has come back, so that the next leader gets them with
  * no round trip to their senders. One that had landed is known there by its seq. Not thread-safe.
@@ -52,12 +54,12 @@ final class Turnstile<S> {
     void leaveToSender();
   }
 
-  /** A request that has left, and the window's position after it. */
+  /** A request that has left, and the credit's position after it. */
   private record Kept(Request request, long through, long leftNanos) {}
 
   /** Sends a probe behind a request. */
   interface Prober {
-    void send(long number, Request after);
+    void send(Probe.Builder probe, Request after);
   }
 
   /** The memory that several turnstiles share. */
@@ -87,26 +89,22 @@ final class Turnstile<S> {
   private final Budget budget;
   private final Prober prober;
   private final LongSupplier clock;
-  private final Window window;
+  private final Credit credit = new Credit();
   private final SequencedMap<S, Waiting> turns = new LinkedHashMap<>();
   private final Deque<Kept> unanswered = new ArrayDeque<>();
 
   /** Those that the new leader has yet to be given. */
   private final Deque<Kept> backlog = new ArrayDeque<>();
 
-  private int slicesLeft;
-  private int leftInSlice;
-
-  Turnstile(BooleanSupplier mustGiveWay, Budget budget, Prober prober, LongSupplier nanoClock) {
+  Turnstile(Budget budget, Prober prober, LongSupplier nanoClock) {
     this.budget = budget;
     this.prober = prober;
     this.clock = nanoClock;
-    window = new Window(mustGiveWay, nanoClock.getAsLong());
   }
 
   /** Passes the request now or later. Gives false if there is no room for it to wait. */
   boolean enter(S sender, Request request) {
-    if (turns.isEmpty() && slicesLeft == 0 && window.hasRoom()) {
+    if (!hasWaiting() && credit.hasRoom()) {
       pass(request);
       return true;
     }
@@ -148,83 +146,70 @@ final class Turnstile<S> {
   }
 
   private void onLeft(Request request, long firstLeftNanos) {
-    window
+    credit
         .onSent(request.work(), clock.getAsLong())
-        .ifPresent(number -> prober.send(number, request));
+        .ifPresent(
+            number ->
+                prober.send(
+                    Probe.newBuilder()
+                        .setNumber(number)
+                        .setRunsLow(hasWaiting() || credit.runsLow()),
+                    request));
     if (request.isWorthKeeping() && budget.freeBytes > 0) {
       budget.freeBytes -= weight(request);
-      unanswered.add(new Kept(request, window.position(), firstLeftNanos));
+      unanswered.add(new Kept(request, credit.position(), firstLeftNanos));
     } else {
       request.leaveToSender();
     }
   }
 
-  private Kept takeOldestKept() {
-    Kept oldest = unanswered.remove();
+  private Kept takeOldest(Deque<Kept> kept) {
+    Kept oldest = kept.remove();
     budget.freeBytes += weight(oldest.request);
     return oldest;
   }
 
-  void onEcho(long probe) {
-    while (!unanswered.isEmpty() && unanswered.element().through <= probe) {
-      takeOldestKept();
+  void onEcho(Probe echo) {
+    while (!echo.getEarly()
+        && !unanswered.isEmpty()
+        && unanswered.element().through <= echo.getNumber()) {
+      takeOldest(unanswered);
     }
-    window.onEcho(probe, clock.getAsLong());
+    credit.onEcho(echo.getNumber(), echo.getCredit(), clock.getAsLong());
     passWaiting();
   }
 
-  boolean hasWaiting() {
-    return !turns.isEmpty();
-  }
-
-  /** The gateway serves so many times as many devices as it did. */
-  void onTakeOver(double growth) {
-    window.onTakeOver(growth);
-    passWaiting();
+  private boolean hasWaiting() {
+    return !turns.isEmpty() || !backlog.isEmpty();
   }
 
   void onTick() {
     long nowNanos = clock.getAsLong();
-    while (!unanswered.isEmpty() && nowNanos - unanswered.element().leftNanos > KEPT_NANOS) {
-      takeOldestKept().request.leaveToSender();
+    for (Deque<Kept> kept : List.of(unanswered, backlog)) {
+      while (!kept.isEmpty() && nowNanos - kept.element().leftNanos > KEPT_NANOS) {
+        takeOldest(kept).request.leaveToSender();
+      }
     }
-    window.onTick(nowNanos);
+    credit.onTick(nowNanos);
     passWaiting();
   }
 
-  /**
-   * Passes the first of some slices of all that waits, oldest first. If each turnstile passed its
-   * all at once, the oldest sends of one would wait behind the newest of the others.
-   */
-  void onNewLeader(int slices) {
-    window.onNewLeader(clock.getAsLong());
+  void onNewLeader() {
+    credit.startAfresh();
     while (!unanswered.isEmpty()) {
       backlog.addFirst(unanswered.removeLast());
     }
-    slicesLeft = slices;
-    passNextSlice();
+    passWaiting();
   }
 
-  void passNextSlice() {
-    if (slicesLeft == 0) {
-      return;
-    }
-    leftInSlice = Math.ceilDiv(backlog.size() + turns.size(), slicesLeft--);
-    for (; leftInSlice > 0 && !backlog.isEmpty(); leftInSlice--) {
-      Kept next = backlog.remove();
-      budget.freeBytes += weight(next.request);
+  private void passWaiting() {
+    while (!backlog.isEmpty() && credit.hasRoom()) {
+      Kept next = takeOldest(backlog);
       if (next.request.passAgain()) {
         onLeft(next.request, next.leftNanos);
       }
     }
-    passWaiting();
-    if (backlog.isEmpty() && turns.isEmpty()) {
-      slicesLeft = 0;
-    }
-  }
-
-  private void passWaiting() {
-    while (!turns.isEmpty() && window.hasRoom() && (slicesLeft == 0 || leftInSlice-- > 0)) {
+    while (!turns.isEmpty() && credit.hasRoom()) {
       Map.Entry<S, Waiting> turn = turns.pollFirstEntry();
       Waiting waiting = turn.getValue();
       Map.Entry<Object, Request> next = waiting.requests.pollFirstEntry();

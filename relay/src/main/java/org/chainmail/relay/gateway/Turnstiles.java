@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.util.concurrent.Ticker;
@@ -30,6 +29,9 @@ final class Turnstiles {
   /** A race, or the end of a stall, makes sends wait this long, and needs no remedy. */
   private static final long BURST_NANOS = 200_000_000;
 
+  /** For so long after an election, a queue is what it left behind. */
+  private static final long CATCHING_UP_NANOS = 1_500_000_000;
+
   private record Way(int shard, Traffic traffic) {}
 
   private final int loop;
@@ -44,7 +46,6 @@ final class Turnstiles {
   private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
   private final List<Turnstile<Session>> appends = new ArrayList<>();
 
-  /** Until then, a queue is what an election left behind. */
   private long caughtUpAtNanos;
 
   Turnstiles(int loop, IntFunction<ShardRoute> routes, Ticker clock, MeterRegistry meters) {
@@ -66,30 +67,19 @@ final class Turnstiles {
     return byWay.computeIfAbsent(new Way(shard, traffic), this::open);
   }
 
-  private boolean mustGiveWay(Way way) {
-    Turnstile<Session> sends = byWay.get(new Way(way.shard, Traffic.APPENDS));
-    return way.traffic == Traffic.SYNCS && sends != null && sends.hasWaiting();
-  }
-
   private Turnstile<Session> open(Way way) {
     Turnstile<Session> turnstile =
-        new Turnstile<>(
-            () -> mustGiveWay(way),
-            budget,
-            (number, after) -> probe(way, number, after),
-            clock::nanoTime);
+        new Turnstile<>(budget, (probe, after) -> probe(way, probe, after), clock::nanoTime);
     if (way.traffic == Traffic.APPENDS) {
       appends.add(turnstile);
     }
     return turnstile;
   }
 
-  private void probe(Way way, long number, Turnstile.Request after) {
+  private void probe(Way way, Probe.Builder probe, Turnstile.Request after) {
     long nowNanos = clock.nanoTime();
     waits.record(nowNanos - after.arrivedNanos(), TimeUnit.NANOSECONDS);
-    Probe.Builder probe =
-        Probe.newBuilder().setLoop(loop).setTraffic(way.traffic).setNumber(number);
-    probe.setHeldNanos((int) shortage.meanHoldNanos());
+    probe.setLoop(loop).setTraffic(way.traffic).setHeldNanos((int) shortage.meanHoldNanos());
     routes
         .apply(way.shard)
         .probe(
@@ -99,13 +89,13 @@ final class Turnstiles {
 
   /** The echo came at that time, and has since waited behind the pushes of its commit. */
   void onEcho(int shard, Probe probe, long cameNanos) {
-    if (probe.getTraffic() == Traffic.APPENDS) {
+    if (probe.getTraffic() == Traffic.APPENDS && !probe.getEarly()) {
       toCommit.record(cameNanos - probe.getRequestNanos(), TimeUnit.NANOSECONDS);
       routes.apply(shard).onEcho(cameNanos - probe.getRequestNanos());
       toWrite.record(clock.nanoTime() - probe.getRequestNanos(), TimeUnit.NANOSECONDS);
     }
     standing.onTransit(clock.nanoTime() - probe.getLeftNanos(), clock.nanoTime());
-    of(shard, probe.getTraffic()).onEcho(probe.getNumber());
+    of(shard, probe.getTraffic()).onEcho(probe);
   }
 
   /** How long a message is delayed by this gateway's being behind, all told. */
@@ -141,22 +131,14 @@ final class Turnstiles {
     return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 
-  void onNewLeader(int shard, int slices) {
-    caughtUpAtNanos = clock.nanoTime() + Window.CATCHING_UP_NANOS;
+  void onNewLeader(int shard) {
+    caughtUpAtNanos = clock.nanoTime() + CATCHING_UP_NANOS;
     byWay.forEach(
         (way, turnstile) -> {
           if (way.shard == shard) {
-            turnstile.onNewLeader(slices);
+            turnstile.onNewLeader();
           }
         });
-  }
-
-  void onTakeOver(double growth) {
-    appends.forEach(turnstile -> turnstile.onTakeOver(growth));
-  }
-
-  void passNextSlice(int shard) {
-    Maps.filterKeys(byWay, way -> way.shard == shard).values().forEach(Turnstile::passNextSlice);
   }
 
   void onTick() {

@@ -67,6 +67,10 @@ final class Sequencer {
 
   private static final long BATCH_BYTES = 1 << 20;
   private static final int BATCHES_IN_FLIGHT = 32;
+
+  /** Commits may take 300 ms at a shard's usual peak before this holds anything up. */
+  private static final long BYTES_IN_FLIGHT = 3 << 20;
+
   private static final long QUEUED_BYTES = 16 << 20;
 
   /** What queued work is taken to weigh besides its frame, which bounds the queue's length. */
@@ -94,6 +98,7 @@ final class Sequencer {
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicInteger inFlight = new AtomicInteger();
+  private final AtomicLong bytesInFlight = new AtomicLong();
 
   /** Bookkeeping that can wait for the next turn, and so wakes nobody. */
   private final Queue<Runnable> chores = new ConcurrentLinkedQueue<>();
@@ -206,6 +211,13 @@ final class Sequencer {
         });
   }
 
+  /** Runs a short task once all that is queued now has been judged, unless the queue is full. */
+  void afterTaking(Runnable task) {
+    if (!isOverloaded()) {
+      add(0, task);
+    }
+  }
+
   /** Judges what has been queued at once, and proposes it unless too many have asked for that. */
   void hurry() {
     hurried.set(true);
@@ -237,10 +249,18 @@ final class Sequencer {
   }
 
   private void enqueue(long bytes, Runnable run) {
-    long weight = bytes + OVERHEAD_BYTES;
-    if (queuedBytes.get() > QUEUED_BYTES) {
+    if (isOverloaded()) {
       throw new RequestRefused(Failures.forNow(Failure.Reason.BUSY, "the shard is overloaded"));
     }
+    add(bytes, run);
+  }
+
+  private boolean isOverloaded() {
+    return queuedBytes.get() > QUEUED_BYTES;
+  }
+
+  private void add(long bytes, Runnable run) {
+    long weight = bytes + OVERHEAD_BYTES;
     queuedBytes.addAndGet(weight);
     queue.add(new Work(weight, scheduler.nanoTime(), run));
     if (asleep) {
@@ -301,11 +321,16 @@ final class Sequencer {
   }
 
   private boolean mayHurry(long nowNanos) {
-    return inFlight.get() < BATCHES_IN_FLIGHT && pace.tryHurry(nowNanos);
+    return !isFull() && pace.tryHurry(nowNanos);
+  }
+
+  /** Then its queue soon stands still, and gateways get no credit back. */
+  private boolean isFull() {
+    return inFlight.get() >= BATCHES_IN_FLIGHT || bytesInFlight.get() >= BYTES_IN_FLIGHT;
   }
 
   private long waitToPropose(long nowNanos) {
-    if (inFlight.get() >= BATCHES_IN_FLIGHT) {
+    if (isFull()) {
       return TICK_NANOS;
     }
     return batch.bytes() >= BATCH_BYTES ? 0 : pace.waitNanos(nowNanos);
@@ -441,7 +466,9 @@ final class Sequencer {
     if (store.level().isBelow(level)) {
       submitted.startAt(level); // Every batch says so until one is applied, since any may fail.
     }
+    long bytes = submitted.bytes();
     inFlight.incrementAndGet();
+    bytesInFlight.addAndGet(bytes);
     long startNanos = scheduler.nanoTime();
     trace.stampAt(startNanos, Step.PROPOSED, submitted.traceKeys());
     CompletableFuture<Void> done =
@@ -450,11 +477,12 @@ final class Sequencer {
             .whenComplete(
                 (_, failure) -> {
                   inFlight.decrementAndGet();
+                  bytesInFlight.addAndGet(-bytes);
                   long tookNanos = scheduler.nanoTime() - startNanos;
                   chores.add(() -> pace.onCommitted(tookNanos));
                   chores.add(() -> settle(submitted.lastIndexes(), failure == null));
                 });
-    if (submitted.bytes() > 0) {
+    if (bytes > 0) {
       lastProposal = done.exceptionally(_ -> null);
     }
   }

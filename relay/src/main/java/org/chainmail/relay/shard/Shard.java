@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -26,9 +28,9 @@ import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Resume;
 import org.chainmail.relay.peer.Salvaged;
-import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
@@ -62,6 +64,7 @@ final class Shard implements ShardMachine {
   private final Recent recent;
   private final Publisher feed;
   private final Resumer resumer;
+  private final Echoes echoes;
   private final DigestLearner learner;
   private final Upkeep upkeep;
   private final Rewriter rewriter;
@@ -96,6 +99,7 @@ final class Shard implements ShardMachine {
     recent = new Recent(services, whereabouts, recentBytes);
     feed = new Publisher(number, services, outlet, whereabouts, recent, catcher, this::withStore);
     resumer = new Resumer(number, recent, outlet, services);
+    echoes = new Echoes(number, outlet, scheduler);
     learner = new DigestLearner(whereabouts, recent.trails());
     upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
@@ -127,19 +131,16 @@ final class Shard implements ShardMachine {
   }
 
   /** Does nothing unless this replica leads. */
-  void afterServing(Traffic traffic, Runnable then) {
+  void onProbe(String gateway, Probe probe) {
     Leadership current = leadership;
     if (current != null) {
-      // A gateway takes the echo to mean that the sends before it have been answered.
-      current.afterServing(traffic, () -> replica.show(0, then));
+      echoes.onProbe(gateway, probe, current);
     }
   }
 
-  void onPushesHeld(long nanos) {
-    Leadership current = leadership;
-    if (current != null) {
-      current.sequencer().onPushesHeld(nanos);
-    }
+  /** Completes once all that waits for this leader now has been applied. */
+  CompletableFuture<Void> served() {
+    return Objects.requireNonNull(leadership).sequencer().commit(List.of());
   }
 
   /** Gives false unless this replica leads. */

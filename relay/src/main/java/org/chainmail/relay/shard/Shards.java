@@ -130,19 +130,10 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
   }
 
   public void onProbe(String gateway, int number, Probe probe) {
-    long cameNanos = services.scheduler().nanoTime();
     Shard shard = shards.get(number);
     if (shard != null) {
-      shard.onPushesHeld(probe.getHeldNanos());
-      shard.afterServing(probe.getTraffic(), () -> echo(gateway, number, probe, cameNanos));
+      shard.onProbe(gateway, probe);
     }
-  }
-
-  private void echo(String gateway, int number, Probe probe, long cameNanos) {
-    long keptNanos = services.scheduler().nanoTime() - cameNanos;
-    Probe.Builder echo = probe.toBuilder().setLeftNanos(probe.getLeftNanos() + keptNanos);
-    PeerMessage.Builder message = PeerMessage.newBuilder().setShard(number).setEcho(echo);
-    services.cluster().send(gateway, message.build().toByteArray());
   }
 
   public void onFollow(String gateway, int number, Follow request) {

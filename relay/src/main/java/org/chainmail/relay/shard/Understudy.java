@@ -18,7 +18,6 @@ import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Probe;
-import org.chainmail.relay.peer.Traffic;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,9 +97,7 @@ public final class Understudy implements Replica, AutoCloseable {
               NO_GATEWAY, 0, PeerMessage.parseFrom(request.toByteArray()).getForwarded());
         }
         shards.onProbe(NO_GATEWAY, 0, Probe.getDefaultInstance());
-        CompletableFuture<Boolean> served = new CompletableFuture<>();
-        shard.afterServing(Traffic.APPENDS, () -> served.complete(true));
-        served.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+        shard.served().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
         LockSupport.parkNanos(PAUSE.toNanos());
       }
       shard.onLeaderStop();

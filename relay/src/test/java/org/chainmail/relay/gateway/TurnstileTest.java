@@ -4,39 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
+import org.chainmail.relay.credit.Credit;
+import org.chainmail.relay.credit.Grants;
+import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
 
 /** Gateways before one simulated shard, in steps of a millisecond. */
 class TurnstileTest {
-  private record Echo(long atMillis, Runnable arrive) {}
+  private record Echo(long atMillis, int number, Runnable arrive) {}
 
   /** What the shard has been sent. A probe costs it nothing. */
   private record Job(int cost, Runnable finish) {}
 
   private final Deque<Job> shard = new ArrayDeque<>();
-  private final Deque<Echo> echoes = new ArrayDeque<>();
+  private final Queue<Echo> echoes =
+      new PriorityQueue<>(Comparator.comparingLong(Echo::atMillis).thenComparingInt(Echo::number));
+  private final Grants grants = new Grants();
   private final List<Object> served = new ArrayList<>();
   private final List<Turnstile<String>> gateways = new ArrayList<>();
   private final List<Object> leftToSenders = new ArrayList<>();
   private boolean keeping;
   private int offered;
   private long nowMillis;
+  private int echoed;
   private long pathMillis = 10;
+  private long commitMillis;
   private final int servedEachMilli = 10;
 
   @Test
-  void aSmallRemovalLeavesRoomInTheWindowForOthers() {
+  void aSmallRemovalLeavesCreditForOthers() {
     Append.Builder removal = Append.newBuilder().setPushWraps(true);
 
-    assertThat(Window.workOf(DeviceFrame.newBuilder().setAppend(removal).build()))
-        .isLessThan(Window.USUAL / 4);
+    assertThat(Forwarding.workOf(DeviceFrame.newBuilder().setAppend(removal).build()))
+        .isLessThan(Credit.USUAL / 4);
   }
 
   @Test
@@ -44,7 +53,7 @@ class TurnstileTest {
     IntStream.range(0, 40).forEach(_ -> newGateway());
     offerEachMilli(2 * servedEachMilli, 5000);
     assertThat(served).hasSize(5000 * servedEachMilli);
-    assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
+    assertThat(queuedWork()).isLessThan(200 * servedEachMilli);
     run(5100);
     assertThat(served).hasSize(offered).doesNotHaveDuplicates();
   }
@@ -67,9 +76,47 @@ class TurnstileTest {
   void aDiskThatTurnsSlowDelaysTheUsualLoadAndDoesNotThrottleIt() {
     IntStream.range(0, 4).forEach(_ -> newGateway());
     offerEachMilli(4, 3000);
+    commitMillis = 250;
+    offerEachMilli(4, 6000);
+    assertThat(offered - served.size()).as("waiting").isLessThan(4 * 5);
+  }
+
+  @Test
+  void norDoesANetworkThatTurnsSlow() {
+    IntStream.range(0, 4).forEach(_ -> newGateway());
+    offerEachMilli(4, 3000);
     pathMillis = 250;
     offerEachMilli(4, 6000);
-    assertThat(offered - served.size()).as("waiting").isLessThan(4 * 500);
+    assertThat(offered - served.size()).as("waiting").isLessThan(4 * 5);
+  }
+
+  @Test
+  void aFloodThroughOneGatewayHoldsUpNoSendAtAnother() {
+    Turnstile<String> flooded = newGateway();
+    Turnstile<String> calm = newGateway();
+    IntStream.range(0, 60_000).forEach(i -> enter(flooded, "device " + i, "flood"));
+    for (int send = 0; send < 3000; send++) {
+      enter(calm, "nurse " + send, send);
+      run(1);
+    }
+    assertThat(served.stream().filter(Integer.class::isInstance).count()).isGreaterThan(3000 - 250);
+  }
+
+  @Test
+  void anEarlyEchoReturnsCreditAndItsSendsAreStillKept() {
+    keeping = true;
+    commitMillis = 1000;
+    Turnstile<String> gateway = newGateway();
+    IntStream.range(0, 300).forEach(i -> enter(gateway, "device " + i, i));
+    run(100);
+    assertThat(served).hasSize(300);
+    served.clear();
+    echoes.clear();
+
+    gateway.onNewLeader();
+    run(100);
+
+    assertThat(served).containsExactlyElementsOf(IntStream.range(0, 300).boxed().toList());
   }
 
   @Test
@@ -77,16 +124,15 @@ class TurnstileTest {
     IntStream.range(0, 40).forEach(_ -> newGateway());
     offerEachMilli(6, 3000);
     offerEachMilli(2 * servedEachMilli, 5000);
-    assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
+    assertThat(queuedWork()).isLessThan(200 * servedEachMilli);
   }
 
   @Test
   void sendsThatDoubleAtATakeoverDoNotWaitForItsSyncs() {
-    List<Turnstile<String>> sends = calmAndThenSyncs(_ -> false);
-    sends.forEach(turnstile -> turnstile.onTakeOver(2));
+    List<Turnstile<String>> sends = calmAndThenSyncs();
 
     assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 230);
-    assertThat(sends).noneMatch(Turnstile::hasWaiting);
+    assertThat(sends).allMatch(it -> it.waitNanos() == 0);
     assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
   }
 
@@ -95,33 +141,24 @@ class TurnstileTest {
     int loops = 30;
     List<Turnstile<String>> sends = IntStream.range(0, loops).mapToObj(_ -> newGateway()).toList();
     offerEachMilli(2, 3000);
-    for (Turnstile<String> beside : sends) {
-      Turnstile<String> syncs = newGateway(beside::hasWaiting);
-      IntStream.range(0, Window.USUAL / 4).forEach(i -> enter(syncs, "early " + i, "sync"));
+    for (int loop = 0; loop < loops; loop++) {
+      Turnstile<String> syncs = newGateway(Traffic.SYNCS);
+      IntStream.range(0, Credit.USUAL / 4).forEach(i -> enter(syncs, "early " + i, "sync"));
       run(20);
     }
     for (Turnstile<String> syncs : gateways.subList(loops, 2 * loops)) {
       IntStream.range(0, 3000).forEach(i -> enter(syncs, "moved " + i, "sync"));
     }
-    sends.forEach(turnstile -> turnstile.onTakeOver(2));
     served.clear();
 
     assertThat(sendsLeftAfterFiveSeconds(4, sends)).isLessThan(4 * 110);
-    assertThat(sends).noneMatch(Turnstile::hasWaiting);
-    assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
-  }
-
-  @Test
-  void syncsGiveWayToSendsThatWait() {
-    List<Turnstile<String>> sends = calmAndThenSyncs(Turnstile::hasWaiting);
-
-    assertThat(sendsLeftAfterFiveSeconds(8, sends)).isLessThan(8 * 310);
+    assertThat(sends).allMatch(it -> it.waitNanos() == 0);
     assertThat(served).as("the shard is kept busy").hasSize(5000 * servedEachMilli);
   }
 
   @Test
   void syncsFillAPathThatHasGrownSlowerWhileNoSendWaits() {
-    Turnstile<String> syncs = newGateway(newGateway()::hasWaiting);
+    Turnstile<String> syncs = newGateway(Traffic.SYNCS);
     IntStream.range(0, 60_000).forEach(i -> enter(syncs, "device " + i, "sync"));
     run(100);
     pathMillis += 50;
@@ -133,11 +170,11 @@ class TurnstileTest {
   }
 
   /** Gives the turnstiles of the sends. */
-  private List<Turnstile<String>> calmAndThenSyncs(Predicate<Turnstile<String>> giveWayTo) {
+  private List<Turnstile<String>> calmAndThenSyncs() {
     List<Turnstile<String>> sends = IntStream.range(0, 20).mapToObj(_ -> newGateway()).toList();
     offerEachMilli(4, 3000);
-    for (Turnstile<String> beside : sends) {
-      Turnstile<String> syncs = newGateway(() -> giveWayTo.test(beside));
+    for (int loop = 0; loop < sends.size(); loop++) {
+      Turnstile<String> syncs = newGateway(Traffic.SYNCS);
       IntStream.range(0, 3000).forEach(i -> enter(syncs, "moved " + i, "sync"));
     }
     served.clear();
@@ -216,7 +253,7 @@ class TurnstileTest {
     Turnstile<String> gateway = fullGateway();
     enter(gateway, "doctor", "stop dose");
     shard.clear();
-    gateway.onNewLeader(1);
+    gateway.onNewLeader();
     run(10);
     assertThat(served).containsExactly("stop dose");
   }
@@ -232,7 +269,7 @@ class TurnstileTest {
 
     for (int leader = 0; leader < 2; leader++) {
       shard.clear();
-      gateway.onNewLeader(1);
+      gateway.onNewLeader();
     }
     run(10);
 
@@ -248,7 +285,7 @@ class TurnstileTest {
     shard.clear();
 
     run(4000);
-    gateway.onNewLeader(1);
+    gateway.onNewLeader();
     run(10);
 
     assertThat(served).isEmpty();
@@ -256,34 +293,37 @@ class TurnstileTest {
   }
 
   @Test
-  void whatGatheredDuringAnElectionLeavesAtOnce() {
+  void whatGatheredDuringAnElectionLeavesWithinARoundTrip() {
     keeping = true;
     Turnstile<String> gateway = newGateway();
     offerEachMilli(2, 3000);
     run(100);
     IntStream.range(0, 2 * 300).forEach(i -> enter(gateway, "late " + i, "late " + i));
     shard.clear();
+    served.clear();
 
-    gateway.onNewLeader(1);
+    gateway.onNewLeader();
+    run((int) pathMillis + Credit.USUAL / servedEachMilli);
 
-    assertThat(shard.stream().mapToInt(Job::cost).sum()).isGreaterThanOrEqualTo(2 * 300);
+    assertThat(served.size() + queuedWork()).isGreaterThanOrEqualTo(2 * 300);
   }
 
   @Test
   void theOldestSendsOfEveryGatewayReachTheNextLeaderFirst() {
     keeping = true;
     List<Turnstile<String>> both = List.of(newGateway(), newGateway());
-    IntStream.range(0, 8).forEach(i -> enter(both.get(i % 2), "device " + i, i));
+    IntStream.range(0, 1000).forEach(i -> enter(both.get(i % 2), "device " + i, i));
     shard.clear();
 
-    both.forEach(gateway -> gateway.onNewLeader(5));
-    enter(both.getFirst(), "latecomer", 8);
-    for (int slice = 1; slice < 5; slice++) {
-      both.forEach(Turnstile::passNextSlice);
-    }
-    run(10);
+    both.forEach(Turnstile::onNewLeader);
+    enter(both.getFirst(), "latecomer", 1000);
+    run(200);
 
-    assertThat(served).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+    int oldest = 2 * Credit.USUAL;
+    assertThat(served.subList(0, oldest))
+        .hasSameElementsAs(IntStream.range(0, oldest).boxed().toList());
+    assertThat(served.indexOf(1000)).isGreaterThan(served.indexOf(998));
+    assertThat(served).hasSize(1001);
   }
 
   @Test
@@ -293,6 +333,10 @@ class TurnstileTest {
     shard.clear();
     run(20_000);
     assertThat(served).containsExactly("stop dose");
+  }
+
+  private int queuedWork() {
+    return shard.stream().mapToInt(Job::cost).sum();
   }
 
   private void offerEachMilli(int requests, int forMillis) {
@@ -307,28 +351,37 @@ class TurnstileTest {
 
   private Turnstile<String> fullGateway() {
     Turnstile<String> gateway = newGateway();
-    IntStream.range(0, Window.USUAL).forEach(i -> enter(gateway, "crowd", i));
+    IntStream.range(0, Credit.USUAL).forEach(i -> enter(gateway, "crowd", i));
     return gateway;
   }
 
   private Turnstile<String> newGateway() {
-    return newGateway(() -> false);
+    return newGateway(Traffic.APPENDS);
   }
 
-  private Turnstile<String> newGateway(BooleanSupplier mustGiveWay) {
-    int index = gateways.size();
+  private Turnstile<String> newGateway(Traffic traffic) {
+    int loop = gateways.size();
     gateways.add(
         new Turnstile<>(
-            mustGiveWay,
             new Turnstile.Budget(64 << 20),
-            (probe, _) ->
-                shard.add(new Job(0, () -> echo(() -> gateways.get(index).onEcho(probe)))),
+            (probe, _) -> onProbe(probe.setLoop(loop).setTraffic(traffic).build()),
             () -> nowMillis * 1_000_000));
     return gateways.getLast();
   }
 
-  private void echo(Runnable arrive) {
-    echoes.add(new Echo(nowMillis + pathMillis, arrive));
+  private void onProbe(Probe probe) {
+    grants.onProbe("n1", probe, nowMillis * 1_000_000);
+    if (probe.getRunsLow() && probe.getTraffic() == Traffic.APPENDS) {
+      shard.add(new Job(0, () -> echo(probe.toBuilder().setEarly(true), pathMillis)));
+    }
+    shard.add(new Job(0, () -> echo(probe.toBuilder(), commitMillis + pathMillis)));
+  }
+
+  private void echo(Probe.Builder probe, long afterMillis) {
+    Probe echo = probe.setCredit(grants.grantFor(probe.build(), nowMillis * 1_000_000)).build();
+    echoes.add(
+        new Echo(
+            nowMillis + afterMillis, echoed++, () -> gateways.get(echo.getLoop()).onEcho(echo)));
   }
 
   private boolean enter(Turnstile<String> gateway, String sender, Object content) {

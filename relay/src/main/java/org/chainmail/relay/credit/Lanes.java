@@ -1,4 +1,4 @@
-package org.chainmail.relay.timing;
+package org.chainmail.relay.credit;
 
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -13,6 +13,7 @@ public final class Lanes {
       case APPEND -> Traffic.APPENDS;
       case SYNC -> request.getSync().getAwaited() ? Traffic.OTHER_REQUESTS : Traffic.SYNCS;
       case READ -> request.getRead().getBackground() ? Traffic.SYNCS : Traffic.OTHER_REQUESTS;
+      case PUT_CHUNK, GET_CHUNK -> Traffic.FILES;
       default -> Traffic.OTHER_REQUESTS;
     };
   }

@@ -77,7 +77,10 @@ final class LodgementStore {
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
 
   private final Map<String, LinkCounts> linkCounts = new HashMap<>();
-  private final Map<String, Long> lastOpened = new HashMap<>();
+
+  /** Each node's newest link that has pinged or lodged. Its link for last heads does neither. */
+  private final Map<String, Long> lastInUse = new HashMap<>();
+
   private final Map<String, Long> newestLinks = new HashMap<>();
   private final Map<String, ByteString> unwritten = new HashMap<>();
   private final Multiset<Connection> unanswered = LinkedHashMultiset.create();
@@ -140,7 +143,6 @@ final class LodgementStore {
     LinkCounts counts = linkCounts.computeIfAbsent(name, _ -> new LinkCounts());
     Acquaintance greeting = counts.greet();
     onDisk(() -> connection.send(all().setAcknowledges(true).setAcquaintance(greeting).build()));
-    lastOpened.put(name, link);
     return new FrameHandler() {
       private long toldAsOf = link;
       private long heardNanos = ticker.read();
@@ -148,6 +150,7 @@ final class LodgementStore {
       @Override
       public void onPing() {
         counts.onPing(greeting.getLink());
+        lastInUse.merge(name, link, Math::max);
         if (endsASilence()) {
           tellEveryWord();
         }
@@ -177,7 +180,8 @@ final class LodgementStore {
         LodgementFrame lodgement = LodgementFrame.decode(bytes);
         counts.onWord(greeting.getLink());
         // Another process of that name may have run meanwhile, and this one been resumed since.
-        if (endsASilence() || toldAsOf < lastOpened.getOrDefault(name, link)) {
+        boolean wasOvertaken = toldAsOf < lastInUse.merge(name, link, Math::max);
+        if (endsASilence() || wasOvertaken) {
           tellEveryWord();
         }
         onDisk(() -> keep(lodgement, name, connection, link));

@@ -137,7 +137,7 @@ class LodgementStoreTest {
     LodgementStore store = open();
     EmbeddedChannel resumed = new EmbeddedChannel();
     FrameHandler old = connect(store, resumed, node);
-    talk(store);
+    connect(store, new EmbeddedChannel(), node).onPing(); // As a node does once it is greeted.
     Certificate leader = Issuer.generate().newIdentity(Role.RELAY, "n2").certificate();
     lodge(connect(store, new EmbeddedChannel(), leader), Care.SYNC, LAST);
 
@@ -147,6 +147,21 @@ class LodgementStoreTest {
     List<Lodgements> said = saidOn(resumed);
     assertThat(said).map(Lodgements::getAcknowledges).containsExactly(true, false, true, true);
     assertThat(said.get(1).getLodgementsList()).containsExactly(LAST);
+  }
+
+  /** The node would take that for a break, and wait for every witness, a dead one too. */
+  @Test
+  void aNodesLinkForItsLastHeadsIsNotTakenForAnotherProcess() throws IOException {
+    LodgementStore store = open();
+    talk(store, FIRST);
+    EmbeddedChannel forWords = new EmbeddedChannel();
+    FrameHandler lodger = connect(store, forWords, node);
+    lodger.onPing();
+    connect(store, new EmbeddedChannel(), node);
+
+    lodge(lodger, Care.SYNC, LAST);
+
+    assertThat(saidOn(forWords)).map(Lodgements::getAcknowledges).containsExactly(true, true);
   }
 
   @ParameterizedTest(name = "it pings first: {0}")

@@ -4,8 +4,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.consensus.keeping.Word.Entry;
-import org.chainmail.consensus.keeping.Word.Mark;
+import org.chainmail.frames.keeping.Word;
+import org.chainmail.frames.keeping.Word.Entry;
+import org.chainmail.frames.keeping.Word.Mark;
 
 /**
  * What a log must take over from the keepers before its leader may propose. It has no state. See

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.consensus.keeping.Keepers;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 
@@ -60,6 +61,10 @@ public interface OutsideRecord {
 
   /** Another replica has lodged that commit there, which is as good as this node's own word. */
   default void onLodgedByAnother(int key, Position committed, String witness) {}
+
+  default Keepers keepers() {
+    return Keepers.NONE;
+  }
 
   /** Whether {@link #lodge} is likely to succeed. */
   default boolean canLodge(Panel panel) {

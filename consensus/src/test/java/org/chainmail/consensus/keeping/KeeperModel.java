@@ -18,6 +18,7 @@ import org.chainmail.consensus.keeping.KeeperSteps.Flaw;
 import org.chainmail.consensus.keeping.KeeperSteps.Violation;
 import org.chainmail.consensus.keeping.KeeperWorld.Replica;
 import org.chainmail.consensus.keeping.KeeperWorld.Role;
+import org.chainmail.frames.keeping.Kept;
 import org.jspecify.annotations.Nullable;
 
 /**

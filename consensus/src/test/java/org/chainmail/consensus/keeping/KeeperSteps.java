@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import org.chainmail.consensus.keeping.KeeperWorld.Replica;
 import org.chainmail.consensus.keeping.KeeperWorld.Role;
 import org.chainmail.consensus.keeping.ModelLog.Kind;
-import org.chainmail.consensus.keeping.Word.Entry;
+import org.chainmail.frames.keeping.Kept;
+import org.chainmail.frames.keeping.Word;
+import org.chainmail.frames.keeping.Word.Entry;
 
 /**
  * What replicas and keepers do in {@link KeeperModel}, by the product's {@link Quorums}, {@link

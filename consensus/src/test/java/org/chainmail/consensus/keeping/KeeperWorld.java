@@ -3,6 +3,8 @@ package org.chainmail.consensus.keeping;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.frames.keeping.Kept;
+import org.chainmail.frames.keeping.Word;
 
 /** One state of {@link KeeperModel}. A step changes a copy. */
 final class KeeperWorld {

@@ -6,8 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import org.chainmail.consensus.keeping.Word.Entry;
-import org.chainmail.consensus.keeping.Word.Mark;
+import org.chainmail.frames.keeping.Word;
+import org.chainmail.frames.keeping.Word.Entry;
+import org.chainmail.frames.keeping.Word.Mark;
 
 /** A log in {@link KeeperModel}. Equal logs are one object, whose number is its checksum. */
 final class ModelLog implements OpeningRule.Log {

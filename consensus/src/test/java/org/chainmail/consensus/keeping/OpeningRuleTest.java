@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.chainmail.consensus.keeping.KeeperModel.Budget;
 import org.chainmail.consensus.keeping.KeeperModel.Fault;
 import org.chainmail.consensus.keeping.KeeperSteps.Flaw;
+import org.chainmail.frames.keeping.Kept;
+import org.chainmail.frames.keeping.Word;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,7 @@
-package org.chainmail.consensus.keeping;
+package org.chainmail.frames.keeping;
 
 import java.util.Optional;
-import org.chainmail.consensus.keeping.Word.Mark;
+import org.chainmail.frames.keeping.Word.Mark;
 
 /** One keeper's record of one shard. Each step gives the next, or nothing if it is refused. */
 public record Kept(long promised, Word word) {

@@ -73,7 +73,7 @@ record ClusterHealth(ClusterStatus status) {
             .map(node -> node.getSpec().getName())
             .toList();
     if (!slow.isEmpty()) {
-      return "SLOW NODE: the others have taken over from %s, whose processors, network or disk answer much later than theirs%s"
+      return "SLOW NODE: the others are taking over from %s, whose processors, network or disk answer much later than theirs%s"
           .formatted(String.join(" and ", slow), status.getSettled() ? "" : ", and " + shortfall());
     }
     if (status.getSettled() && !fullNodes().isEmpty()) {

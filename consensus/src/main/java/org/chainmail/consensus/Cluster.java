@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,16 +48,29 @@ public interface Cluster extends AutoCloseable {
     return new Holdup(Holdup.Cause.NO_LEADER, "a leader");
   }
 
-  /** Whether this node is much slower than the others, so that its devices are better off there. */
-  boolean isSlow();
+  /**
+   * The gateways that are much slower than most, and the share of its devices that each should lose
+   * in a second.
+   */
+  default Map<String, Double> slowGateways() {
+    return Map.of();
+  }
+
+  /**
+   * Whether this node is as quick as most, and has been for a while, so that it may be given
+   * devices.
+   */
+  default boolean isAtEase() {
+    return true;
+  }
 
   /** Why this node has dropped its links, while its disk hangs. */
   default Optional<String> whyHung() {
     return Optional.empty();
   }
 
-  /** The nodes that are slow, or that most of those that store do not hear. */
-  default Set<String> ailing() {
+  /** The nodes that most of those that store do not hear. */
+  default Set<String> silent() {
     return Set.of();
   }
 
@@ -138,11 +152,13 @@ public interface Cluster extends AutoCloseable {
     /** The members or the number of shards changed, or a shard was found to have lost data. */
     void onMapChange();
 
-    /**
-     * Some node has stopped hearing another, or calls it slow, so that may now be {@linkplain
-     * #ailing ailing}.
-     */
+    /** Some node has stopped hearing another, which may now be {@linkplain #silent silent}. */
     default void onSilence() {}
+
+    /** How long the threads that serve devices now keep them waiting. */
+    default long backlogNanos() {
+      return 0;
+    }
 
     /**
      * The active feature level. No link is kept to a node that does not support it. Any thread may

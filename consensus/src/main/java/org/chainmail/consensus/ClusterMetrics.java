@@ -37,7 +37,7 @@ final class ClusterMetrics {
                 .count());
     view.gauge(
         "node.slow",
-        "1 while this node is much slower than the others, and so gives up its work",
+        "1 while this node is much slower than most, and so gives up its work",
         () -> reports.isSlow(self) ? 1 : 0);
     view.gauge(
         "meta.leaderless",

@@ -229,7 +229,11 @@ final class ClusterNode implements Links.Receiver {
   }
 
   @Override
-  public long syncingNanos(long nowNanos) {
+  public long backlogNanos(long nowNanos) {
+    return Math.max(syncingNanos(nowNanos), listener.backlogNanos());
+  }
+
+  private long syncingNanos(long nowNanos) {
     return replicas.syncingNanos(nowNanos);
   }
 

@@ -16,10 +16,12 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.Crowding;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.placement.LastingDelay;
 import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.Remoteness;
 import org.chainmail.consensus.placement.SlowNodes;
+import org.chainmail.consensus.placement.Slowness;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Trades reports and maps with the linked nodes, and tells the listener what they show. It needs no
  * meta group, so messages find their leaders while that is down. Network thread only, but for
- * {@link #leaderOf} and {@link #onBulkLoad}.
+ * {@link #leaderOf}, {@link #isAtEase} and {@link #onBulkLoad}.
  */
 final class Gossip {
   private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -45,7 +47,8 @@ final class Gossip {
   private final OutsideRecord outside;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
   private final OwnExertion exertion = new OwnExertion(System.nanoTime());
-  private final SlowNodes slowNodes = new SlowNodes();
+  private final LastingDelay lastingDelay = new LastingDelay(System.nanoTime());
+  private final LastingDelay lastingQueue = new LastingDelay(System.nanoTime());
   private final Set<Integer> lostShards = new HashSet<>();
   private final Set<String> strangers = new HashSet<>();
   private final Map<String, Long> mapVersionSent = new HashMap<>();
@@ -57,6 +60,7 @@ final class Gossip {
   private NodeReport outline = NodeReport.getDefaultInstance();
   private List<Cluster.Member> members = List.of();
   private int openShards;
+  private volatile int lastingQueueMillis;
 
   Gossip(
       String self,
@@ -80,6 +84,12 @@ final class Gossip {
 
   void onBulkLoad() {
     exertion.onBulkLoad(System.nanoTime());
+  }
+
+  /** A queue comes back with the work that caused it, and a host's pauses do not. */
+  boolean isAtEase() {
+    return Math.max(reports.of(self).getDelayMillis(), lastingQueueMillis)
+        <= Math.max(Slowness.LEAST_MILLIS, reports.verdict().getEaseMillis());
   }
 
   /** Whether the node has shown that it belongs to another cluster. */
@@ -106,14 +116,10 @@ final class Gossip {
             .setLevel(listener.level().number())
             .setFull(spareBytes == 0)
             .setSpareMib(spareBytes >> 20)
-            .setWarmingUp(exertion.explainsDelay(System.nanoTime()))
             .putAllBuckets(reports.ownBuckets())
             .setFilesProblem(listener.filesProblem().orElse(""))
             .setCutOff(listener.whyCutOff().orElse(""))
             .addAllUnreachedWitnesses(replicas.isEmpty() ? List.of() : outside.silentWitnesses())
-            .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
-            .addAllSlow(
-                hubs.contains(self) ? slowNodes.review(map, reports, System.nanoTime()) : List.of())
             .addAllCrowded(hubs.contains(self) ? Crowding.crowdedShards(map, reports) : List.of())
             .setNeighbourMicros(
                 hubs.contains(self)
@@ -121,6 +127,10 @@ final class Gossip {
                     : 0)
             .addAllUnreachable(peers.stream().filter(node -> !links.isUp(node)).toList())
             .addAllSuspected(peers.stream().filter(links::isSuspected).toList());
+    addDelays(draft);
+    if (reports.leaderName(Groups.META).filter(self::equals).isPresent()) {
+      draft.setVerdict(SlowNodes.judge(map, reports));
+    }
     reports.ownLastSaved().ifPresent(draft::setLastSaved);
     NodeReport own = draft.build();
     // Equal reports stay one object, so that each link's comparison is of references.
@@ -150,10 +160,26 @@ final class Gossip {
     }
   }
 
+  private void addDelays(NodeReport.Builder report) {
+    long nowNanos = System.nanoTime();
+    boolean excused = exertion.explainsDelay(nowNanos);
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(links.delayNanos());
+    long queueMillis = TimeUnit.NANOSECONDS.toMillis(links.queueNanos());
+    lastingQueueMillis = lastingQueue.note(excused ? 0 : queueMillis, nowNanos);
+    report
+        .setWarmingUp(excused)
+        .setDelayMillis(Ints.saturatedCast(delayMillis))
+        .setLastingDelayMillis(lastingDelay.note(excused ? 0 : delayMillis, nowNanos));
+  }
+
   /** Without the figures that change with every command. */
   private static NodeReport rolesOf(NodeReport report) {
     NodeReport.Builder roles =
-        report.toBuilder().clearDelayMillis().clearSpareMib().clearNeighbourMicros();
+        report.toBuilder()
+            .clearDelayMillis()
+            .clearLastingDelayMillis()
+            .clearSpareMib()
+            .clearNeighbourMicros();
     report
         .getReplicasMap()
         .forEach(
@@ -211,8 +237,7 @@ final class Gossip {
     groups.stream()
         .filter(group -> group != Groups.META && group < openShards)
         .forEach(this::review);
-    if (!NodeReports.unheardBy(before).containsAll(NodeReports.unheardBy(reports.of(node)))
-        || !before.getSlowList().containsAll(reports.of(node).getSlowList())) {
+    if (!NodeReports.unheardBy(before).containsAll(NodeReports.unheardBy(reports.of(node)))) {
       listener.onSilence();
     }
   }

@@ -29,7 +29,7 @@ import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.MapTenants;
 import org.chainmail.consensus.placement.NodeReports;
-import org.chainmail.consensus.placement.Slowness;
+import org.chainmail.consensus.placement.SlowNodes;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
@@ -150,18 +150,21 @@ public final class RaftCluster implements Cluster {
   }
 
   @Override
-  public boolean isSlow() {
+  public Map<String, Double> slowGateways() {
     ClusterNode started = node;
-    if (started == null) {
-      return false;
-    }
-    // A name outlasts its cause, and devices that were turned away meanwhile would not come back.
-    NodeReports reports = started.services().reports();
-    return reports.isSlow(self()) && reports.of(self()).getDelayMillis() > Slowness.LEAST_MILLIS;
+    return started == null
+        ? Map.of()
+        : SlowNodes.sharesLeaving(started.services().reports().verdict(), Groups.gateways(map()));
   }
 
   @Override
-  public Set<String> ailing() {
+  public boolean isAtEase() {
+    ClusterNode started = node;
+    return started != null && started.gossip().isAtEase();
+  }
+
+  @Override
+  public Set<String> silent() {
     ClusterNode started = node;
     if (started == null) {
       return Set.of();
@@ -169,7 +172,7 @@ public final class RaftCluster implements Cluster {
     NodeReports reports = started.services().reports();
     Set<String> hubs = Groups.hubs(map());
     return Groups.nodeNames(map()).stream()
-        .filter(name -> reports.isSlow(name) || reports.isSilent(name, hubs))
+        .filter(name -> reports.isSilent(name, hubs))
         .collect(Collectors.toSet());
   }
 

@@ -82,7 +82,12 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
 
   @Override
   public void onSilence() {
-    gateway.relieveAilingNodes();
+    gateway.relieveOthers();
+  }
+
+  @Override
+  public long backlogNanos() {
+    return gateway.backlogNanos();
   }
 
   @Override

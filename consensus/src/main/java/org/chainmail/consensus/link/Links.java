@@ -91,8 +91,8 @@ public final class Links implements AutoCloseable {
 
     Level activeLevel();
 
-    /** How long the disk has been busy with a sync, or 0. */
-    long syncingNanos(long nowNanos);
+    /** How long the disk has been busy with a sync or devices' frames have waited, or 0. */
+    long backlogNanos(long nowNanos);
 
     /** While it is, this node keeps no link, and so looks frozen. */
     boolean isHung();
@@ -262,6 +262,11 @@ public final class Links implements AutoCloseable {
   /** How long this node has lately kept others waiting. */
   public long delayNanos() {
     return Math.max(responsiveness.delayNanos(), stoppages.delayNanos(System.nanoTime()));
+  }
+
+  /** The same without its host's pauses. */
+  public long queueNanos() {
+    return responsiveness.delayNanos();
   }
 
   public long unsentBytes(String node) {
@@ -479,7 +484,7 @@ public final class Links implements AutoCloseable {
     workedNanos = threadWorkNanos();
     long probeNanos =
         responsiveness.onTick(
-            Math.max(receiver.syncingNanos(nowNanos), lossNanos()),
+            Math.max(receiver.backlogNanos(nowNanos), lossNanos()),
             workedNanos - workedBeforeNanos,
             nowNanos);
     // Scheduled first, so that a receiver that throws cannot end the detection of failures.

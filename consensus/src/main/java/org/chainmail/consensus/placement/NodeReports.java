@@ -12,6 +12,7 @@ import org.chainmail.consensus.peer.BucketReport;
 import org.chainmail.consensus.peer.LastSavedFiles;
 import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.ReplicaReport;
+import org.chainmail.consensus.peer.Verdict;
 
 /** The latest report of this node and of each linked one. Thread-safe. */
 public final class NodeReports {
@@ -103,10 +104,26 @@ public final class NodeReports {
     return Slowness.of(of(node).getDelayMillis(), of(beside).getDelayMillis());
   }
 
-  public boolean isSlow(String node) {
+  /** Whether one node is slower than another, or has lately been and may well be again. */
+  public boolean hasWorseRecord(String node, String beside) {
+    return slowness(node, beside) != Slowness.NONE
+        || Slowness.of(of(node).getLastingDelayMillis(), recordMillis(beside)) != Slowness.NONE;
+  }
+
+  public int recordMillis(String node) {
+    return Math.max(of(node).getDelayMillis(), of(node).getLastingDelayMillis());
+  }
+
+  /** Empty while the meta group has no leader. */
+  public Verdict verdict() {
     return leaderName(Groups.META)
-        .filter(judge -> of(judge).getSlowList().contains(node))
-        .isPresent();
+        .map(this::of)
+        .orElse(NodeReport.getDefaultInstance())
+        .getVerdict();
+  }
+
+  public boolean isSlow(String node) {
+    return verdict().containsExcessMillis(node);
   }
 
   /** The nodes that a report's sender suspects, or has no link to. */

@@ -17,7 +17,12 @@ public enum Slowness {
   private static final int SLOWER_BY = 4;
 
   public static Slowness of(long delayMillis, long othersDelayMillis) {
-    long excess = delayMillis - SLOWER_BY * othersDelayMillis;
-    return excess > GROSS_MILLIS ? GROSS : excess > LEAST_MILLIS ? MARKED : NONE;
+    long excess = excessMillis(delayMillis, othersDelayMillis);
+    return excess > GROSS_MILLIS - LEAST_MILLIS ? GROSS : excess > 0 ? MARKED : NONE;
+  }
+
+  /** By how much it is too slow, if that is positive. */
+  static long excessMillis(long delayMillis, long othersDelayMillis) {
+    return delayMillis - SLOWER_BY * othersDelayMillis - LEAST_MILLIS;
   }
 }

@@ -91,7 +91,8 @@ final class HandoverRule {
                         || (isSlower(self, other) && restlessness.mayMove(nowNanos)))
             .min(
                 Comparator.comparing(
-                    other -> reports.slowness(self, other), Comparator.reverseOrder()));
+                        (String other) -> reports.slowness(self, other), Comparator.reverseOrder())
+                    .thenComparing(other -> isOutdone(other, well, reports)));
     if (better.isEmpty()) {
       lastWellNanos = nowNanos;
     } else if (nowNanos - lastWellNanos >= patienceNanos(better.get())) {
@@ -105,7 +106,7 @@ final class HandoverRule {
     }
     boolean busy = bytesASecond >= BUSY_BYTES_A_SECOND;
     return well.stream()
-        .filter(other -> reports.slowness(other, self) == Slowness.NONE)
+        .filter(other -> !reports.hasWorseRecord(other, self))
         .filter(other -> isTurnOf(other, other.equals(placement.getLeader()), busy, nowNanos))
         .findFirst();
   }
@@ -146,10 +147,12 @@ final class HandoverRule {
 
   /** The best replica to take over at once, even if none is well. */
   Optional<String> heir(Placement placement) {
-    return candidates(placement).stream()
+    List<String> candidates = candidates(placement);
+    return candidates.stream()
         .max(
             Comparator.comparing(this::isWitnessed)
                 .thenComparing(wellSinceNanos::containsKey)
+                .thenComparing(other -> !isOutdone(other, candidates, reports))
                 .thenComparing(other -> !reports.of(other).getWarmingUp()));
   }
 
@@ -161,11 +164,24 @@ final class HandoverRule {
   }
 
   /** The preferred leader goes first. The rest rotate by group, to share out a node's shards. */
-  static List<String> inTurn(Collection<String> nodes, int group, String preferred) {
+  private static List<String> inTurn(Collection<String> nodes, int group, String preferred) {
     List<String> order = new ArrayList<>(nodes);
     Collections.rotate(order, group);
     order.sort(Comparator.comparing(node -> !node.equals(preferred)));
     return order;
+  }
+
+  /** The order of campaigns: in turn, but those that are slow or have lately been go last. */
+  static List<String> forElection(
+      Collection<String> nodes, int group, String preferred, NodeReports reports) {
+    List<String> able = nodes.stream().filter(node -> reports.serves(node, group)).toList();
+    return inTurn(nodes, group, preferred).stream()
+        .sorted(Comparator.comparing(node -> isOutdone(node, able, reports)))
+        .toList();
+  }
+
+  private static boolean isOutdone(String node, List<String> rivals, NodeReports reports) {
+    return rivals.stream().anyMatch(rival -> reports.hasWorseRecord(node, rival));
   }
 
   /** Whether it has applied what the log held a second ago. Its report is not quite fresh. */

@@ -290,7 +290,9 @@ final class RaftNode extends NodeImpl {
         Groups.hosts(placement).stream()
             .filter(node -> !node.equals(lastLeader) || node.equals(context.self()))
             .toList();
-    List<String> order = HandoverRule.inTurn(rivals, context.group(), placement.getLeader());
+    List<String> order =
+        HandoverRule.forElection(
+            rivals, context.group(), placement.getLeader(), context.services().reports());
     // One that is behind would be slow to serve, so it campaigns last.
     return (behind ? order.size() : 0) + Math.max(0, order.indexOf(context.self()));
   }

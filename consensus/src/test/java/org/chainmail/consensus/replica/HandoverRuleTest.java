@@ -102,6 +102,37 @@ class HandoverRuleTest {
   }
 
   @Test
+  void norToOneThatLooksWellButWasLatelySlow() {
+    placement.setLeader("b");
+    delays(FAST, FAST, FAST);
+    amend("b", report -> report.setLastingDelayMillis(SLOW));
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+    assertThat(handover.heir(placement.build())).contains("c");
+  }
+
+  @Test
+  void aSlowLeaderPrefersAReplicaThatWasNotLatelySlowButTakesAny() {
+    delays(GROSSLY_SLOW, FAST, FAST);
+    amend("b", report -> report.setLastingDelayMillis(SLOW));
+    assertThat(after(Duration.ofSeconds(1))).contains("c");
+    reports.remove("c");
+    assertThat(after(Duration.ofSeconds(1))).contains("b");
+  }
+
+  @Test
+  void aReplicaThatIsSlowOrLatelyWasCampaignsAfterASoundOne() {
+    List<String> rivals = List.of("b", "c");
+    delays(FAST, SLOW, FAST);
+    assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("c", "b");
+    delays(FAST, FAST, FAST);
+    assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("b", "c");
+    amend("b", report -> report.setLastingDelayMillis(SLOW));
+    assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("c", "b");
+    reports.remove("c");
+    assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("b", "c");
+  }
+
+  @Test
   void hiccupOrEquallySlowNodesChangeNothing() {
     delays(SLOW, FAST, FAST);
     assertThat(after(Duration.ofMillis(800))).isEmpty();

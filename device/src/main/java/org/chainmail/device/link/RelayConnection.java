@@ -341,12 +341,13 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   }
 
   /** Every ping of a spare is this one, so any may be its first frame. */
-  byte[] sparePing() {
+  byte[] sparePing(boolean returning) {
     return pingFrame(
         Ping.newBuilder()
             .setShortPushes(true)
             .setSupportedLevel(events.supportedLevel().number())
             .setBeatAfterMs(Spare.BEAT_MILLIS)
+            .setReturning(returning)
             .setSpareFor(welcome.getSpares().getNode()));
   }
 

@@ -19,7 +19,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
 
   interface Events {
     /** A ping that marks its connection as a spare. */
-    byte[] ping();
+    byte[] ping(Spare from);
 
     void onAlive();
 
@@ -40,6 +40,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
   private long pingedAtMillis;
   private long roundTripMillis = GIVE_UP_MILLIS;
   private boolean refused;
+  private boolean welcomesReturn;
   private int answers;
   private long newsUntilMillis = Long.MIN_VALUE;
 
@@ -80,6 +81,11 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
     return refused;
   }
 
+  /** By its last answer. */
+  boolean welcomesReturn() {
+    return welcomesReturn;
+  }
+
   boolean hasHadNews() {
     return steps.nowMillis() < newsUntilMillis;
   }
@@ -94,7 +100,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
     if (!pinging) {
       pinging = true;
       pingedAtMillis = steps.nowMillis();
-      List<byte[]> frames = List.of(events.ping());
+      List<byte[]> frames = List.of(events.ping(this));
       steps.firstAfterCommit(() -> link.send(frames));
       timer.cancel();
       timer.in(GIVE_UP_MILLIS);
@@ -135,6 +141,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
     } else if (frame.hasDirectory()) {
       newsUntilMillis = steps.nowMillis() + NEWS_MILLIS;
     } else if (frame.getRequest() == RelayConnection.PING && pinging) {
+      welcomesReturn = !frame.hasFailure();
       onPong();
     }
   }

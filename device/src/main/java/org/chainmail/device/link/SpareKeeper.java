@@ -205,8 +205,8 @@ final class SpareKeeper implements Spare.Events {
   }
 
   @Override
-  public byte[] ping() {
-    return relay.sparePing();
+  public byte[] ping(Spare from) {
+    return relay.sparePing(choice.isHome(from.node()));
   }
 
   @Override
@@ -230,6 +230,8 @@ final class SpareKeeper implements Spare.Events {
       trial = null;
       keep(from, current);
       improveAfter(0);
+    } else if (!from.welcomesReturn()) {
+      improveAfter(FIRST_DIAL_MILLIS);
     } else if (choice.isHome(from.node()) && !relay.isWaiting()) {
       relay.switchTo(from, false); // Not in mid-race, or an offer would go to the old connection.
     } else {

@@ -67,7 +67,6 @@ class SlowNodeTest {
         }
         eventually(() -> texts(ben, ward).size() >= 2);
         assertThat(texts(ben, ward)).containsExactly("before", "meanwhile");
-        assertThat(slow.log()).content().contains("sends its devices to them");
       }
     }
   }

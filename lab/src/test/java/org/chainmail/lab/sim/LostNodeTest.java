@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -162,6 +163,55 @@ class LostNodeTest {
     it.send(it.nurse, "here");
     assertThat(used).containsOnly(home.name());
     assertThat(dialled).isEmpty();
+  }
+
+  @Test
+  void aSlowGatewayStillTakesOverFromASilentOne() {
+    SimulatedWard it = wardWhere(_ -> true);
+    it.world.runFor(Duration.ofMinutes(1));
+    SimulatedNode home = homeOf(it.nurse, it);
+    it.site.relay().nodes().stream()
+        .filter(node -> !node.equals(home))
+        .forEach(SimulatedNode::callSlow);
+    it.world.runFor(Duration.ofSeconds(30));
+    it.nurse.lieOnSparesToo();
+    List<RelayFrame.KindCase> heard = new ArrayList<>();
+    it.nurse.setLie(
+        ServerRole.RELAY,
+        frame -> {
+          heard.add(Lie.parse(frame).getKindCase());
+          return List.of(frame);
+        });
+
+    home.machine().cutPower();
+    it.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(heard).contains(RelayFrame.KindCase.TAKE_OVER);
+  }
+
+  @Test
+  void aSlowGatewaysDevicesDoNotTryItAgainUntilItIsAtEase() {
+    SimulatedWard it = wardWhere(_ -> true);
+    it.world.runFor(Duration.ofMinutes(1));
+    SimulatedNode home = homeOf(it.nurse, it);
+    Runnable end = home.callSlow();
+    it.world.runFor(Duration.ofSeconds(10));
+    int asked = it.nurse.requests();
+
+    it.world.runFor(Duration.ofMinutes(2));
+
+    assertThat(it.nurse.questionsSince(asked))
+        .noneMatch(question -> question.kind() == DeviceFrame.KindCase.SYNC);
+    List<String> used = new ArrayList<>();
+    it.nurse.watchRuns((node, _) -> used.add(node));
+    it.send(it.nurse, "away");
+    assertThat(used).isNotEmpty().doesNotContain(home.name());
+
+    end.run();
+    it.world.runFor(Duration.ofSeconds(10));
+    used.clear();
+    it.send(it.nurse, "back");
+    assertThat(used).containsOnly(home.name());
   }
 
   @Test

@@ -113,7 +113,7 @@ public final class Gateway implements Gate {
     loops =
         new GatewayLoops(threads, this::route, mostUnsentBytes, scheduler.random(), meters, trace);
     shedding = new Shedding(loops, scheduler::random);
-    spares = new Spares(cluster, sessions, shedding, maxConnections, meters);
+    spares = new Spares(cluster, sessions, shedding, scheduler::random, maxConnections, meters);
     files = bucket.map(it -> new FileTransfers(it, scheduler, meters));
     Screening screening =
         new Screening(trust, mirror.directory()::isRevoked, new QuotedWords(mirror));
@@ -199,6 +199,8 @@ public final class Gateway implements Gate {
       }
       if (frame.hasWatching()) {
         sessions.setWatching(session, frame.getWatching() && session.isOpen());
+      } else if (frame.getPing().getReturning() && !spares.hasRoomForMore()) {
+        session.send(Spares.notYet(frame));
       } else {
         requests.handle(session, frame);
       }
@@ -298,9 +300,8 @@ public final class Gateway implements Gate {
         || !findClosedShards().equals(closedShards)) {
       onMapChange();
     }
-    shedding.onTick(
-        cluster.isSlow() || (serving && adrift && cluster.isPartlyCutOff()), this::isServedHere);
-    relieveAilingNodes();
+    shedding.onTick(serving && adrift && cluster.isPartlyCutOff(), this::isServedHere);
+    relieveOthers();
     sessions.endSilentWatches();
     boolean hadDirectory = hasDirectory;
     hasDirectory = mirror.whyNotReady().isEmpty();
@@ -335,10 +336,14 @@ public final class Gateway implements Gate {
     return new Disconnect(Disconnect.Reason.UNAVAILABLE, whyNotReady().orElse(""));
   }
 
-  public void relieveAilingNodes() {
-    spares.relieveAilingNodes(
+  public void relieveOthers() {
+    spares.relieveOthers(
         serving && hasDirectory && !draining && !shedding.isUnderWay() && !isCutOff(),
         clock.nanoTime());
+  }
+
+  public long backlogNanos() {
+    return loops.lateNanos();
   }
 
   private boolean isCutOff() {

@@ -44,6 +44,8 @@ final class GatewayLoop {
   private final Trace trace;
   private final Beats beats = new Beats();
   private boolean releasePlanned;
+  private volatile long sweptNanos;
+  private volatile long sweptLateNanos;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
   private long touched;
@@ -64,6 +66,7 @@ final class GatewayLoop {
     this.loop = loop;
     this.sessions = sessions;
     this.turnstiles = turnstiles;
+    sweptNanos = loop.ticker().nanoTime();
     pushed = meters.counter("chainmail.pushes");
     holds = meters.counter("chainmail.pushes.held");
     waits = Timings.queueWait(meters, "deliveries");
@@ -76,8 +79,15 @@ final class GatewayLoop {
     var _ = loop.scheduleWithFixedDelay(this::beat, 0, Beats.SWEEP_NANOS, TimeUnit.NANOSECONDS);
   }
 
+  /** From any thread. How late its last regular task was, or its next one is. */
+  long lateNanos() {
+    return Math.max(sweptLateNanos, nanoTime() - sweptNanos - Beats.SWEEP_NANOS);
+  }
+
   private void beat() {
+    sweptLateNanos = Math.max(0, nanoTime() - sweptNanos - Beats.SWEEP_NANOS);
     beats.sweep(nanoTime(), place -> Objects.requireNonNull(sessions.at(place)).beat());
+    sweptNanos = nanoTime();
   }
 
   /** From any thread. */

@@ -46,6 +46,11 @@ final class GatewayLoops {
     }
   }
 
+  /** That of the slowest loop. */
+  long lateNanos() {
+    return loops.stream().mapToLong(GatewayLoop::lateNanos).max().orElse(0);
+  }
+
   GatewayLoop on(EventLoop thread) {
     return loops.get(threads.indexOf(thread));
   }

@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a slow or stopping gateway's devices to the other gateways, a few at a time. Thread-safe.
+ * Sends the devices of a gateway that stops, or is cut off from a shard, to the other gateways, a
+ * few at a time. Thread-safe.
  */
 final class Shedding {
   private static final Logger LOG = LoggerFactory.getLogger(Shedding.class);
@@ -42,7 +43,7 @@ final class Shedding {
   private final GatewayLoops loops;
   private final Supplier<RandomGenerator> random;
   private final Set<Hash> turnedAway = ConcurrentHashMap.newKeySet();
-  private volatile boolean slow;
+  private volatile boolean cutOff;
   private volatile boolean emptying;
 
   Shedding(GatewayLoops loops, Supplier<RandomGenerator> random) {
@@ -51,7 +52,7 @@ final class Shedding {
   }
 
   boolean isUnderWay() {
-    return slow;
+    return cutOff;
   }
 
   boolean isEmptying() {
@@ -59,17 +60,15 @@ final class Shedding {
   }
 
   /** For one thread. */
-  void onTick(boolean slowNow, Predicate<Session> isServedHere) {
-    if (slowNow == slow) {
+  void onTick(boolean cutOffNow, Predicate<Session> isServedHere) {
+    if (cutOffNow == cutOff) {
       return;
     }
-    slow = slowNow;
+    cutOff = cutOffNow;
     turnedAway.clear();
-    if (slow) {
-      LOG.warn(
-          "This node is much slower than the others or cut off from a shard, so it sends its devices to them");
-      // The node may recover meanwhile, perhaps because the others have left.
-      sendOn(session -> slow && isServedHere.test(session));
+    if (cutOff) {
+      LOG.warn("This node is cut off from a shard, so it sends its devices to the others");
+      sendOn(session -> cutOff && isServedHere.test(session));
     } else {
       LOG.info("This node takes devices again");
     }
@@ -113,11 +112,12 @@ final class Shedding {
     return emptied;
   }
 
-  /** A device that asks again has found no room elsewhere, and slow service is better than none. */
+  /** A device that asks again has found no room elsewhere, and some shards are better than none. */
   void requireWelcome(Certificate device) throws Disconnect {
-    if (slow && turnedAway.add(device.id())) {
+    if (cutOff && turnedAway.add(device.id())) {
       throw new Disconnect(
-          Disconnect.Reason.BUSY, "the node is slow, and another will serve better");
+          Disconnect.Reason.BUSY,
+          "the node is cut off from a shard, and another will serve better");
     }
   }
 

@@ -5,18 +5,22 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.SpareTerms;
 import org.chainmail.wire.relay.TakeOver;
 
 /**
  * Holds idle connections for devices that other gateways serve, and takes those devices over when
- * their gateway ails. That costs no handshake and no word from a device. Thread-safe.
+ * their gateway is silent or slow. That costs no handshake and no word from a device. Thread-safe.
  */
 final class Spares {
   /** Dials that nobody waits for then take under one core of each gateway. */
@@ -33,12 +37,16 @@ final class Spares {
   /** Most trouble passes sooner, and each spare that is given up costs two or three handshakes. */
   private static final long PASSING_TROUBLE_NANOS = 7_000_000_000L;
 
+  /** A node that has paused does not make up for all of it. */
+  private static final long LONGEST_TURN_NANOS = 200_000_000;
+
   private static final RelayFrame TAKE_OVER =
       RelayFrame.newBuilder().setTakeOver(TakeOver.getDefaultInstance()).build();
 
   private final Cluster cluster;
   private final Sessions sessions;
   private final Shedding shedding;
+  private final Supplier<RandomGenerator> random;
   private final int maxConnections;
   private final Counter takenOver;
   private final Counter switched;
@@ -53,6 +61,7 @@ final class Spares {
   private volatile boolean well;
 
   private long changedAtNanos;
+  private long relievedAtNanos;
 
   /** For how long it has been well, or unwell. */
   private volatile long steadyNanos;
@@ -61,11 +70,13 @@ final class Spares {
       Cluster cluster,
       Sessions sessions,
       Shedding shedding,
+      Supplier<RandomGenerator> random,
       int maxConnections,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.sessions = sessions;
     this.shedding = shedding;
+    this.random = random;
     this.maxConnections = maxConnections;
     takenOver = meters.counter("chainmail.devices.taken.over");
     switched = meters.counter("chainmail.devices.switched");
@@ -126,16 +137,34 @@ final class Spares {
     return !well && steadyNanos >= PASSING_TROUBLE_NANOS;
   }
 
-  void relieveAilingNodes(boolean servesWell, long nowNanos) {
-    Set<String> ailing = cluster.ailing();
+  /** Whether devices that could also stay where they are may come here. */
+  boolean hasRoomForMore() {
+    return fit && steadyNanos >= SETTLING_NANOS && cluster.isAtEase();
+  }
+
+  static RelayFrame notYet(DeviceFrame ping) {
+    return RelayFrame.newBuilder()
+        .setRequest(ping.getRequest())
+        .setFailure(Failure.newBuilder().setReason(Failure.Reason.BUSY))
+        .build();
+  }
+
+  /** A silent gateway's devices are better off here even if this one is slow. */
+  synchronized void relieveOthers(boolean servesWell, long nowNanos) {
+    Set<String> silent = cluster.silent();
     noteHealth(servesWell, nowNanos);
-    fit = servesWell && !ailing.contains(cluster.self());
+    fit = servesWell && !silent.contains(cluster.self());
     if (fit) {
-      ailing.stream().sorted().forEach(this::relieve);
+      silent.stream().sorted().forEach(node -> relieve(node, 1));
+    }
+    double seconds = Math.clamp(nowNanos - relievedAtNanos, 0, LONGEST_TURN_NANOS) / 1e9;
+    relievedAtNanos = nowNanos;
+    if (hasRoomForMore()) {
+      new TreeMap<>(cluster.slowGateways()).forEach((node, rate) -> relieve(node, rate * seconds));
     }
   }
 
-  private synchronized void noteHealth(boolean servesWell, long nowNanos) {
+  private void noteHealth(boolean servesWell, long nowNanos) {
     boolean hadLastingTrouble = hasLastingTrouble();
     if (servesWell != well) {
       changedAtNanos = nowNanos;
@@ -147,8 +176,11 @@ final class Spares {
     }
   }
 
-  private void relieve(String node) {
-    List<Session> spares = sessions.sparesFor(node);
+  private void relieve(String node, double share) {
+    List<Session> spares =
+        sessions.sparesFor(node).stream()
+            .filter(_ -> share >= 1 || random.get().nextDouble() < share)
+            .toList();
     if (spares.isEmpty()) {
       return;
     }

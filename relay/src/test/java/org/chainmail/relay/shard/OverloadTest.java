@@ -451,11 +451,6 @@ class OverloadTest {
     }
 
     @Override
-    public boolean isSlow() {
-      return false;
-    }
-
-    @Override
     public boolean mayHaveLostData(int shard) {
       return false;
     }

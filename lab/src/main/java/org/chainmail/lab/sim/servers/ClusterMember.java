@@ -187,14 +187,21 @@ final class ClusterMember implements Cluster {
   }
 
   @Override
-  public boolean isSlow() {
-    return relay.node(self()).isCalledSlow();
+  public Map<String, Double> slowGateways() {
+    return relay.nodes().stream()
+        .filter(SimulatedNode::isCalledSlow)
+        .collect(Collectors.toMap(SimulatedNode::name, _ -> 2.0));
   }
 
   @Override
-  public Set<String> ailing() {
+  public boolean isAtEase() {
+    return !relay.node(self()).isCalledSlow();
+  }
+
+  @Override
+  public Set<String> silent() {
     return relay.nodes().stream()
-        .filter(node -> node.isCalledSlow() || isSilent(node.name()))
+        .filter(node -> isSilent(node.name()))
         .map(SimulatedNode::name)
         .collect(Collectors.toSet());
   }

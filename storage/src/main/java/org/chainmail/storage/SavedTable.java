@@ -54,12 +54,12 @@ public final class SavedTable implements AutoCloseable {
 
   private final RecordTable table;
   private final RecordLog log;
-  private final int copiedForEachChangedByte;
+  private final double copiedForEachChangedByte;
   private ByteBuffer change = ByteBuffer.allocate(0);
   private long start;
   private long passStart;
   private int nextPart;
-  private long owedBytes;
+  private double owedBytes;
 
   /**
    * Loads the table.
@@ -71,7 +71,7 @@ public final class SavedTable implements AutoCloseable {
       Folder folder,
       AtomicLong heapBudget,
       Progress saved,
-      int copiedForEachChangedByte,
+      double copiedForEachChangedByte,
       Steps steps) {
     this.copiedForEachChangedByte = copiedForEachChangedByte;
     log = new RecordLog(folder, LOG, saved.end);
@@ -130,7 +130,7 @@ public final class SavedTable implements AutoCloseable {
   public void put(Hash key, ByteBuffer record) {
     boolean replaced = table.put(key, record);
     int bytes = append(WHOLE, key, record);
-    owedBytes += replaced ? copiedForEachChangedByte * (long) bytes : 0;
+    owedBytes += replaced ? copiedForEachChangedByte * bytes : 0;
   }
 
   /** Release 0.4.0 cannot load a log in which this has been done. */
@@ -138,13 +138,13 @@ public final class SavedTable implements AutoCloseable {
     int length = table.remove(key);
     if (length >= 0) {
       owedBytes +=
-          copiedForEachChangedByte * ((long) length + append(REMOVED, key, ByteBuffer.allocate(0)));
+          copiedForEachChangedByte * (length + append(REMOVED, key, ByteBuffer.allocate(0)));
     }
   }
 
   /** Consumes the step. */
   public void logStep(Hash key, ByteBuffer step) {
-    owedBytes += copiedForEachChangedByte * (long) append(STEP, key, step);
+    owedBytes += copiedForEachChangedByte * append(STEP, key, step);
   }
 
   private int append(byte kind, Hash key, ByteBuffer rest) {

@@ -124,6 +124,11 @@ final class ConversationStore implements AutoCloseable {
     files.allowShelving();
   }
 
+  /** From level 4. */
+  void allowPatches() {
+    records.allowPatches();
+  }
+
   /** Waits for the memory of several conversations at once. Their ids need not be valid. */
   void prefetch(List<ByteString> conversations) {
     if (conversations.size() > 1) {

@@ -28,6 +28,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -124,6 +125,9 @@ final class PartitionOwner {
   /** Call several times a second. True if a batch is due. */
   boolean review() {
     followOwnership();
+    if (directory.level().isAtLeast(Level.FOUR)) {
+      store.allowPatches();
+    }
     feeds.tick(nanoTime.getAsLong());
     boolean dated = datings.review();
     dated |= sizes.begin(clock);

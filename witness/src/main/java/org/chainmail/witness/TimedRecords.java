@@ -36,6 +36,8 @@ final class TimedRecords {
   private final Records facts;
   private final Bookmarks bookmarks;
   private final Encoder scratch = new Encoder();
+  private final Patches patches = new Patches();
+  private boolean patching;
 
   /** No record on the shelf is from after this time. */
   private long shelvedThrough;
@@ -81,7 +83,26 @@ final class TimedRecords {
   }
 
   void put(Hash key, UnaryOperator<Encoder> record) {
-    table.put(key, record.apply(scratch.u64(bookmarks.nextTime())).drain());
+    ByteBuffer next = record.apply(scratch.u64(bookmarks.nextTime())).drain();
+    byte[] old = patching ? table.records().get(key, Integer.MAX_VALUE) : null;
+    if (old == null) {
+      table.put(key, next);
+    } else {
+      table.logStep(key, patches.between(old, next));
+      table.records().put(key, next);
+    }
+  }
+
+  /** Release 0.6.0 cannot load the table from then on. */
+  void allowPatches() {
+    patching = true;
+  }
+
+  static void redo(RecordTable table, Hash key, ByteBuffer patch) {
+    byte[] old = table.get(key, Integer.MAX_VALUE);
+    if (old != null) {
+      table.put(key, Patches.apply(old, patch));
+    }
   }
 
   void remove(Hash key) {

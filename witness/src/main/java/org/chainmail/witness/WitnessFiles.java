@@ -15,7 +15,6 @@ import org.chainmail.storage.Folder;
 import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
 import org.chainmail.storage.SavedTable;
-import org.chainmail.storage.StorageException;
 
 /**
  * A table of records, each with the time of its last change, and the facts that seldom change.
@@ -35,8 +34,8 @@ final class WitnessFiles implements AutoCloseable {
   /** Besides making room for what has just changed. */
   private static final int SHELVED_BYTES_AT_A_TIME = 1 << 20;
 
-  /** Each change logs a whole record, so copying as much as the relay does would be dear. */
-  private static final int COPIED_FOR_EACH_CHANGED_BYTE = 1;
+  /** A start then reads from 3 to 6 times the table's size. */
+  private static final double COPIED_FOR_EACH_CHANGED_BYTE = 0.5;
 
   /** Less than one scratch file. */
   private static final int LEAST_HEAP_BYTES = 32 << 20;
@@ -65,9 +64,7 @@ final class WitnessFiles implements AutoCloseable {
             new AtomicLong(Math.max(LEAST_HEAP_BYTES, tableBytes * 3 / 2)),
             mark.table,
             COPIED_FOR_EACH_CHANGED_BYTE,
-            (_, _, _) -> {
-              throw new StorageException(StorageException.Cause.DAMAGE, "a record is not whole");
-            });
+            TimedRecords::redo);
     records = new TimedRecords(table, tableBytes, facts, bookmarks);
     commits.sync();
     dropBefore(mark.table.start());

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -143,6 +145,35 @@ class ConversationStoreTest {
             assertThat(store.hasChangedSince(time, ward(i))).isEqualTo(i >= count / 2);
           }
         });
+  }
+
+  /** The log is cut short by its copies, and records leave for the shelf and come back. */
+  @Test
+  void patchesGiveTheSameRecordsAfterEachRestart() throws IOException {
+    Random dice = new Random(1);
+    Map<ConversationId, Map<UserId, Seating.Seat>> expected = new HashMap<>();
+    for (int start = 0; start < 12; start++) {
+      boolean patched = start > 0;
+      run(
+          store -> {
+            expected.forEach(
+                (id, seats) -> assertThat(store.get(id).seating().seats()).isEqualTo(seats));
+            store.useNewForms();
+            if (patched) {
+              store.allowPatches();
+            }
+            for (int step = 1; step <= 3000; step++) {
+              HeldConversation held = store.get(ward(dice.nextInt(1 + dice.nextInt(200))));
+              Seating.Seat seat = new Seating.Seat(dice.nextInt(1000), dice.nextBoolean());
+              held.seating().seat(new UserId("user" + dice.nextInt(30)), seat, _ -> {});
+              store.put(held);
+              expected.put(held.conversation(), Map.copyOf(held.seating().seats()));
+              if (step % 300 == 0) {
+                store.cut().run();
+              }
+            }
+          });
+    }
   }
 
   @Test

@@ -1,0 +1,98 @@
+package org.chainmail.witness;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Says how a record differs from the one before. A new head leaves the seats as they were, and only
+ * moves the last receipt and signature, so most of a record need not be logged again. For one
+ * thread.
+ *
+ * <pre>repeated: varint n, n new bytes, varint where in the old record, varint how many from there
+ * </pre>
+ */
+final class Patches {
+  /** What changes lies at a record's start, and a match runs on from there. */
+  private static final int INDEXED_BYTES = 2048;
+
+  private static final int SLOT_BITS = 10;
+  private static final long SCATTER = 0x9E3779B97F4A7C15L;
+
+  /** Where a word of an old record lay. It is never cleared, since each match is checked. */
+  private final short[] places = new short[1 << SLOT_BITS];
+
+  private byte[] patch = new byte[0];
+
+  /** The next record must lie at the start of its array. Valid until the next call. */
+  ByteBuffer between(byte[] before, ByteBuffer next) {
+    ByteBuffer old = ByteBuffer.wrap(before);
+    for (int at = 0; at <= Math.min(old.limit(), INDEXED_BYTES) - Long.BYTES; at += Long.BYTES) {
+      places[slotOf(old.getLong(at))] = (short) at;
+    }
+    int room = 2 * next.limit() + 16;
+    patch = patch.length < room ? new byte[room] : patch;
+    CodedOutputStream out = CodedOutputStream.newInstance(patch);
+    try {
+      write(old, next, out);
+    } catch (IOException e) {
+      throw new IllegalStateException("a patch's size was miscounted", e);
+    }
+    return ByteBuffer.wrap(patch, 0, out.getTotalBytesWritten());
+  }
+
+  private void write(ByteBuffer old, ByteBuffer next, CodedOutputStream out) throws IOException {
+    byte[] before = old.array();
+    byte[] after = next.array();
+    int done = 0;
+    for (int at = 0; at <= next.limit() - Long.BYTES; ) {
+      long word = next.getLong(at);
+      int from = places[slotOf(word)];
+      if (from > old.limit() - Long.BYTES || old.getLong(from) != word) {
+        at++;
+        continue;
+      }
+      while (at > done && from > 0 && after[at - 1] == before[from - 1]) {
+        at--;
+        from--;
+      }
+      int differs = Arrays.mismatch(before, from, old.limit(), after, at, next.limit());
+      int length = differs < 0 ? next.limit() - at : differs;
+      writePiece(after, done, at, from, length, out);
+      at += length;
+      done = at;
+    }
+    writePiece(after, done, next.limit(), 0, 0, out);
+  }
+
+  private static void writePiece(
+      byte[] after, int start, int end, int from, int length, CodedOutputStream out)
+      throws IOException {
+    out.writeUInt32NoTag(end - start);
+    out.writeRawBytes(after, start, end - start);
+    out.writeUInt32NoTag(from);
+    out.writeUInt32NoTag(length);
+  }
+
+  private static int slotOf(long word) {
+    return (int) (word * SCATTER >>> (Long.SIZE - SLOT_BITS));
+  }
+
+  static ByteBuffer apply(byte[] old, ByteBuffer patch) {
+    ByteArrayOutputStream next = new ByteArrayOutputStream(old.length + patch.remaining());
+    CodedInputStream in = CodedInputStream.newInstance(patch);
+    try {
+      while (!in.isAtEnd()) {
+        next.writeBytes(in.readByteArray());
+        next.write(old, in.readUInt32(), in.readUInt32());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteBuffer.wrap(next.toByteArray());
+  }
+}

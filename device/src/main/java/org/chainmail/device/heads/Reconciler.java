@@ -53,6 +53,9 @@ final class Reconciler {
 
     boolean isAskedAbout(ConversationId conversation);
 
+    /** Whether other members will probably have reported the head before the next turn. */
+    boolean leavesToOthers(Chain chain, Notice held);
+
     /** Checks evidence, and freezes the conversation if it holds. */
     void examine(ConversationId conversation, ByteString evidence);
 
@@ -380,6 +383,9 @@ final class Reconciler {
     }
     if (chain != null && chains.isRevoked(chain.receipt().node().id())) {
       chains.renewReceipt(conversation);
+    } else if (chain != null && help.leavesToOthers(chain, held)) {
+      lagging.remove(conversation);
+      return false;
     } else if (chain != null) {
       Reports.lacking(chain, held, shouldCountersign(conversation, chain, held), chance.get())
           .map(report -> withRulings(conversation, report, held))

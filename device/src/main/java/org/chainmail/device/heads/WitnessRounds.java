@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import org.chainmail.device.chain.Chain;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class WitnessRounds
   private final Examiner examiner;
   private final Confirmations confirmations;
   private final Reconciler reconciler;
+  private final FreshEntries fresh = new FreshEntries();
   private final DossierAsks asks;
   private final Inquiries inquiries;
   private final Connector<Bulletin> connector;
@@ -180,11 +182,13 @@ public final class WitnessRounds
   /** The device verified newer entries. Its head was this before, or -1 if it had none. */
   public void advanced(ConversationId conversation, long previousIndex) {
     reconciler.advanced(conversation, previousIndex);
+    fresh.add(conversation, previousIndex, steps.nowMillis());
   }
 
   /** Reports at once what the witness may lack of a conversation. */
   public void announce(ConversationId conversation) {
     reconciler.announce(conversation);
+    fresh.forget(conversation);
     hurry();
   }
 
@@ -330,6 +334,7 @@ public final class WitnessRounds
 
   @Override
   public void onConnected(long handshakeMillis) {
+    boolean awaited = inquiries.holdUpAChange() || awaitingTouch.stream().anyMatch(Task::isTimed);
     if (briefed) {
       onDisconnected();
     }
@@ -340,6 +345,7 @@ public final class WitnessRounds
     connector.send(
         Post.newBuilder()
             .putAllRoles(rolesToPost())
+            .setInquiryFollows(awaited)
             .setRevocationsFrom(chains.revocationCount())
             .setTakesArchives(chains.takesArchives())
             .setSupportedLevel(Level.NEWEST.number())
@@ -528,6 +534,12 @@ public final class WitnessRounds
   @Override
   public boolean isAskedAbout(ConversationId conversation) {
     return asks.concerns(conversation) || inquiries.concern(conversation);
+  }
+
+  @Override
+  public boolean leavesToOthers(Chain chain, Notice held) {
+    return !isAskedAbout(chain.receipt().conversation())
+        && fresh.leavesToOthers(chain, held, steps.nowMillis(), steps.chance());
   }
 
   @Override

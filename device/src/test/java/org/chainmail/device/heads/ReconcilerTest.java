@@ -232,6 +232,11 @@ class ReconcilerTest {
     }
 
     @Override
+    public boolean leavesToOthers(Chain chain, Notice held) {
+      return false;
+    }
+
+    @Override
     public void examine(ConversationId conversation, ByteString evidence) {
       if (held.containsKey(conversation)) {
         examined.add(evidence);

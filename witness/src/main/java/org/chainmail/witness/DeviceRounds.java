@@ -214,9 +214,15 @@ final class DeviceRounds {
     while (!newcomers.isEmpty() && newcomers.element().dueAtTick <= ticks) {
       int id = newcomers.remove().session;
       DeviceSession session = isCrowded() ? turnOf(id).session(id) : null;
-      if (session != null && !session.isGreeted()) {
-        hurry(session);
+      if (session != null) {
+        greetIfQueueing(session);
       }
+    }
+  }
+
+  void greetIfQueueing(DeviceSession session) {
+    if (isCrowded() && !session.isGreeted()) {
+      hurry(session);
     }
   }
 

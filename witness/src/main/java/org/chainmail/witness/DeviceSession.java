@@ -154,6 +154,7 @@ final class DeviceSession implements FrameHandler {
     backlog = post.getBacklog();
     if (post.getInquiryFollows()) {
       rounds.stayAwakeFor(this);
+      rounds.greetIfQueueing(this);
     }
     handovers.follow(post.getRolesMap());
     if (post.getReportsCount() > 0) {

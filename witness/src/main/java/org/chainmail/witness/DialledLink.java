@@ -21,9 +21,6 @@ abstract class DialledLink implements FrameHandler {
   private static final WriteBufferWaterMark CONGESTION = new WriteBufferWaterMark(1 << 20, 4 << 20);
   private static final Duration PROBING = Duration.ofSeconds(1);
 
-  /** Probes are counted, and not time, so that a pause of this process accuses nobody. */
-  private static final int MOST_UNANSWERED_PROBES = 5;
-
   private static final int QUICK_DIALS = 10;
 
   private final ListedWitness witness;
@@ -51,8 +48,11 @@ abstract class DialledLink implements FrameHandler {
 
   abstract void onUnlinked();
 
-  /** If so, the link is given up when they go unanswered. */
-  abstract boolean areProbesAnswered();
+  /**
+   * How many unanswered probes the link outlasts, or 0 if they get no answers. They are counted,
+   * and not time, so that a pause of this process accuses nobody.
+   */
+  abstract int patience();
 
   final ListedWitness witness() {
     return witness;
@@ -113,7 +113,7 @@ abstract class DialledLink implements FrameHandler {
               });
     } else if (connection != null && nowNanos - probedAtNanos >= PROBING.toNanos()) {
       probedAtNanos = nowNanos;
-      if (areProbesAnswered() && ++unansweredProbes > MOST_UNANSWERED_PROBES) {
+      if (patience() > 0 && ++unansweredProbes > patience()) {
         connection.close(new Disconnect(Disconnect.Reason.TIMED_OUT, "it has fallen silent"));
       } else {
         probe();

@@ -33,6 +33,8 @@ final class FeedLink extends DialledLink {
   /** Notices wait no longer for the other owner. A listing mends it if that one then takes over. */
   private static final Duration PATIENCE = Duration.ofMillis(300);
 
+  private static final int MOST_UNANSWERED_PROBES = 5;
+
   private record Unanswered(long bookmark, long sentAtNanos) {}
 
   private final ConversationStore store;
@@ -178,8 +180,8 @@ final class FeedLink extends DialledLink {
   }
 
   @Override
-  boolean areProbesAnswered() {
-    return true;
+  int patience() {
+    return MOST_UNANSWERED_PROBES;
   }
 
   @Override

@@ -21,6 +21,9 @@ import org.chainmail.wire.witness.Errands;
  */
 final class InquiryLink extends DialledLink {
 
+  /** A fork needs two more rounds once the other owner has taken over, and has 15 s in all. */
+  private static final int MOST_UNANSWERED_PROBES = 3;
+
   private final boolean paired;
   private final EventLoop loop;
   private final Runnable onChange;
@@ -83,8 +86,8 @@ final class InquiryLink extends DialledLink {
   }
 
   @Override
-  boolean areProbesAnswered() {
-    return paired;
+  int patience() {
+    return paired ? MOST_UNANSWERED_PROBES : 0;
   }
 
   @Override

@@ -110,8 +110,8 @@ final class OwnerLink extends DialledLink {
   }
 
   @Override
-  boolean areProbesAnswered() {
-    return false;
+  int patience() {
+    return 0;
   }
 
   @Override

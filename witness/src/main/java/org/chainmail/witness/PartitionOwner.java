@@ -61,8 +61,11 @@ final class PartitionOwner {
   /** The conversations of one user that are listed to a device when it connects. */
   private static final int LISTED = 20_000;
 
-  /** About this many are listed on each link before new heads get their turn again. */
-  private static final int LISTED_AT_A_TIME = 512;
+  /**
+   * About this many are listed, on all links together, before new heads and changes of members get
+   * their turn again.
+   */
+  private static final int LISTED_AT_A_TIME = 4096;
 
   /**
    * The conversations of so many still lie in the processor's cache when they are stored and
@@ -278,7 +281,7 @@ final class PartitionOwner {
   /** Takes all that was handled. The last batch must have been committed and announced. */
   Batch cut() {
     indexIfCrowded();
-    subscribers.links().forEach(this::listSome);
+    listSome();
     feeds.links().forEach(FeedLink::copySome);
     if (!knownInhabited.equals(store.inhabited()) && standing.ownership().isPaired()) {
       knownInhabited = store.inhabited();
@@ -482,6 +485,19 @@ final class PartitionOwner {
     }
   }
 
+  /**
+   * A device that stays behind may be on another branch. Whoever is ahead can prove its head, and
+   * need not wait for a turn to hear of it.
+   */
+  private void urgeProofOf(HeldConversation held, UserId behind) {
+    List<HeldConversation.Held> heads = held.posted();
+    if (heads.stream().skip(1).anyMatch(it -> it.poster().equals(behind))
+        && !held.seating().isRemoved(heads.getFirst().poster())) {
+      long[] ahead = {Subscribers.keyOf(heads.getFirst().poster())};
+      subscribers.tell(held.conversation(), ahead, held.notice(), true, false);
+    }
+  }
+
   private void indexIfCrowded() {
     if (subscribers.links().stream().mapToInt(SubscriberLink::listingsOwed).sum() > CROWD) {
       crowdedAtNanos = nanoTime.getAsLong();
@@ -491,9 +507,14 @@ final class PartitionOwner {
     }
   }
 
-  private void listSome(SubscriberLink link) {
-    for (int listed = 0; listed < LISTED_AT_A_TIME && link.owesListing() && link.hasRoom(); ) {
-      listed += 1 + list(link, link.takeUnlisted());
+  private void listSome() {
+    List<SubscriberLink> owed =
+        subscribers.links().stream().filter(it -> it.owesListing() && it.hasRoom()).toList();
+    for (SubscriberLink link : owed) {
+      for (int left = Math.ceilDiv(LISTED_AT_A_TIME, owed.size());
+          left > 0 && link.owesListing(); ) {
+        left -= 1 + list(link, link.takeUnlisted());
+      }
     }
   }
 
@@ -583,6 +604,7 @@ final class PartitionOwner {
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
       held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.
+      urgeProofOf(held, to.user());
     } else if (seat != null && !seat.removed()) {
       if (held.dropBadSignatures(this::isGood)) {
         store.put(held);

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -48,7 +47,9 @@ final class Subscribers {
 
   /**
    * A device's address is its link's number above its session. A ward's head goes to a thousand,
-   * and an object for each would be one more place in memory to fetch.
+   * and an object for each would be one more place in memory to fetch. Those of a closed link stay
+   * until their user next comes or goes, since a lost site would cost a pass over all for each
+   * link.
    */
   private final LongObjectMap<long[]> addresses = new LongObjectHashMap<>();
 
@@ -66,9 +67,7 @@ final class Subscribers {
 
   void add(Subscriber device) {
     long key = keyOf(device.user);
-    if (!Longs.contains(addressesOf(key), device.address())) {
-      addresses.put(key, Longs.concat(addressesOf(key), new long[] {device.address()}));
-    }
+    addresses.put(key, Longs.concat(othersThan(device, key), new long[] {device.address()}));
   }
 
   /**
@@ -89,7 +88,7 @@ final class Subscribers {
     for (long[] ofUser : found) {
       for (long address : ofUser) {
         SubscriberLink link = links.get(linkOf(address));
-        if (link.covers(conversation) && link.address((int) address)) {
+        if (link != null && link.covers(conversation) && link.address((int) address)) {
           used.add(link);
         }
       }
@@ -118,7 +117,7 @@ final class Subscribers {
     int start = users.length > most ? starts.nextInt(users.length) : 0;
     return IntStream.range(start, start + users.length)
         .mapToLong(at -> users[at % users.length])
-        .filter(addresses::containsKey)
+        .filter(user -> Arrays.stream(addressesOf(user)).anyMatch(this::isOpen))
         .limit(most)
         .toArray();
   }
@@ -129,15 +128,22 @@ final class Subscribers {
 
   void remove(Subscriber device) {
     device.link.cancelListing(device);
-    forget(keyOf(device.user), address -> address == device.address());
+    long key = keyOf(device.user);
+    long[] left = othersThan(device, key);
+    if (left.length == 0) {
+      addresses.remove(key);
+    } else {
+      addresses.put(key, left);
+    }
   }
 
   void close(SubscriberLink link) {
     links.remove(link.number());
     recount();
-    for (long user : Longs.toArray(addresses.keySet())) {
-      forget(user, address -> linkOf(address) == link.number());
-    }
+  }
+
+  private boolean isOpen(long address) {
+    return links.containsKey(linkOf(address));
   }
 
   private static int linkOf(long address) {
@@ -148,12 +154,9 @@ final class Subscribers {
     return Objects.requireNonNullElse(addresses.get(user), NONE);
   }
 
-  private void forget(long user, LongPredicate gone) {
-    long[] left = Arrays.stream(addressesOf(user)).filter(gone.negate()).toArray();
-    if (left.length == 0) {
-      addresses.remove(user);
-    } else {
-      addresses.put(user, left);
-    }
+  private long[] othersThan(Subscriber device, long user) {
+    return Arrays.stream(addressesOf(user))
+        .filter(address -> address != device.address() && isOpen(address))
+        .toArray();
   }
 }

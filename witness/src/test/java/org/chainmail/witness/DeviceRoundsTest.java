@@ -69,6 +69,20 @@ class DeviceRoundsTest {
   }
 
   @Test
+  void inACrowdADeviceWithARemovalIsGreetedAtOnce() {
+    clock.freezeTime();
+    rounds.start();
+    List<EmbeddedChannel> crowd = connect(0, 300);
+    byte[] post = Post.newBuilder().setInquiryFollows(true).build().toByteArray();
+
+    crowd.getLast().writeInbound(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(post)));
+    clock.runPendingTasks();
+    sockets.forEach(EmbeddedChannel::runPendingTasks);
+
+    assertThat(crowd).filteredOn(it -> !it.outboundMessages().isEmpty()).hasSize(1);
+  }
+
+  @Test
   void oneThatIsStoppedSendsItsCrowdAwayAtAThousandASecond() {
     ownership = among("w1", "w2");
     clock.freezeTime();

@@ -4,12 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.random.RandomGenerator;
 import org.chainmail.device.chain.Chain;
+import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Statement;
-import org.chainmail.frames.Protos;
 import org.chainmail.wire.witness.Notice;
 
 /**

@@ -1,6 +1,5 @@
 package org.chainmail.device.heads;
 
-import org.chainmail.device.chain.Chain;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.chain.Chain;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.link.Connector;
 import org.chainmail.device.step.Countdown;

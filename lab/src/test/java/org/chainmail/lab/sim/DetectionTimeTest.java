@@ -11,6 +11,7 @@ import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.witness.WitnessConfig;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,37 @@ class DetectionTimeTest {
         .containsExactly(Status.State.FORKED, Status.State.FORKED, Status.State.FORKED);
   }
 
+  /** A busy witness tells of the other owner only in each turn, so a round must be to spare. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soIsOneWithALongerBranchThatBeginsAsTheServingOwnerFallsSilent(long seed) {
+    SimulatedWard it = new SimulatedWard(seed);
+    it.site.openDesk();
+    while (it.site.witnesses().size() < 3) {
+      it.site.addWitness().start();
+    }
+    it.site.listWitnesses(it.site.witnesses());
+    it.world.runFor(Duration.ofMinutes(11)); // Until the devices know them all.
+    SimulatedWitness serving = it.site.ownersOf(it.ward).getFirst();
+    List<SimulatedDevice> members = List.of(it.sister, it.doctor, it.nurse);
+    for (SimulatedDevice member : members) {
+      var _ = member.machine().cutWayTo(serving.machine());
+      var _ = serving.machine().cutWayTo(member.machine());
+    }
+    it.send(it.sister, "good morning");
+    it.site.relay().twin("twin").nodes().forEach(SimulatedNode::start);
+    it.nurse.reroute(_ -> Network.addressOf("twin"));
+    it.world.runFor(Duration.ofMinutes(1).plusMillis(250 * seed));
+
+    var _ = serving.machine().unplug();
+    it.beginSending(it.doctor, "stop dose");
+    it.beginSending(it.doctor, "and call me");
+    it.beginSending(it.nurse, "give dose");
+
+    Duration allowed = PROMISE.minus(WitnessConfig.LONGEST_ROUND);
+    assertThat(statesAfter(allowed, it, members)).containsOnly(Status.State.FORKED);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aWithheldMessageIsFlaggedWithNobodysHelp(long seed) {
@@ -55,9 +87,14 @@ class DetectionTimeTest {
     return it;
   }
 
-  /** Nobody looks before the time is up, since looking could make a device ask. */
   private static List<Status.State> statesInTime(SimulatedWard it, List<SimulatedDevice> victims) {
-    it.world.runFor(PROMISE);
+    return statesAfter(PROMISE, it, victims);
+  }
+
+  /** Nobody looks before the time is up, since looking could make a device ask. */
+  private static List<Status.State> statesAfter(
+      Duration time, SimulatedWard it, List<SimulatedDevice> victims) {
+    it.world.runFor(time);
     List<Status.State> states = new ArrayList<>();
     for (SimulatedDevice victim : victims) {
       victim.run(

@@ -202,6 +202,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: One of the authority's hosts is down or behind, so it would not survive the loss of another.
+      - alert: ChainmailMassDisablingHeld
+        expr: max(chainmail_disablings_held) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The identity system has disabled many people at once, and most can still read and send. Run 'chainmail authority suspend --held'.
       - alert: ChainmailCertificateNotRenewed
         expr: chainmail_tls_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}

@@ -89,7 +89,7 @@ const namesLogin = ({ name, user }) => name === user || name.endsWith(` (${user}
 /** With what helps to pick the right one. @param {Person} person */
 export const introduction = (person) =>
   html`<span class="introduction"
-    >${fullName(person)}<small><bdi>${person.department}</bdi></small></span
+    >${fullName(person)}<small><bdi>${[person.title, person.department].filter(Boolean).join(", ")}</bdi></small></span
   >`;
 
 /** @param {Person} person @param {unknown} [extra] */

@@ -6,6 +6,7 @@ interface Person {
   /** Already marked if they have left, have no device, or share it with someone. */
   name: string;
   department?: string;
+  title?: string;
 }
 
 interface Member {
@@ -394,7 +395,7 @@ interface Notice {
 interface Update {
   me: Person;
   online: boolean;
-  trouble?: "no-connection" | "revoked" | "outdated" | "disk-full" | "stopped";
+  trouble?: "no-connection" | "revoked" | "suspended" | "outdated" | "disk-full" | "stopped";
   whyOffline?: string;
   notices: Notice[];
   /** How far this device's clock is ahead of the hospital's. */

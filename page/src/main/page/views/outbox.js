@@ -106,6 +106,7 @@ function pending(open, send) {
 /** @param {Outgoing} send @param {Detail["waitingFor"]} waitingFor */
 function progress(send, waitingFor) {
   if (state.trouble === "revoked") return "This device can no longer send";
+  if (state.trouble === "suspended") return "Not sent: your account is suspended";
   if (state.trouble === "outdated") return "Waiting for Chainmail to be updated";
   if (!state.online) return "Waiting for a connection";
   if (send.state === "uploading") return send.lacksFile ? "Preparing the file…" : `Uploading…${send.percentSaved > 0 ? ` ${send.percentSaved}%` : ""}`;

@@ -50,6 +50,7 @@ import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.OperatorAct;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Profile;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.Staff;
@@ -94,7 +95,8 @@ public final class Authority implements AutoCloseable {
     directory = ledger.directory;
     invitations = ledger.invitations;
     Serials serials = new Serials(clock);
-    registrar = new Registrar(directory, ledger.numbers, serials, issuer.signingKey());
+    registrar =
+        new Registrar(directory, ledger.numbers, ledger.logins, serials, issuer.signingKey());
     decreer = new Decreer(directory, ledger.seals, serials, issuer.signingKey());
     certifier = new Certifier(ledger, registrar, issuer, clock);
     salvage = new Salvage(ledger, registrar, decreer, anchor().newTrust(Ed25519.fastest()));
@@ -351,6 +353,11 @@ public final class Authority implements AutoCloseable {
 
   /** All or none, even through a crash. Each is judged again, since others may have acted. */
   void carryOut(List<Registrar.Approved> orders) throws IOException {
+    carryOut(orders, List.of());
+  }
+
+  void carryOut(List<Registrar.Approved> orders, List<DirectoryChange.Builder> beside)
+      throws IOException {
     synchronized (ledger) {
       Set<String> users = new HashSet<>();
       for (Registrar.Approved approved : orders) {
@@ -371,6 +378,7 @@ public final class Authority implements AutoCloseable {
       if (delisting.hasDecreed()) {
         step.add(delisting);
       }
+      step.addAll(beside);
       ledger.commit(step);
     }
   }
@@ -432,15 +440,20 @@ public final class Authority implements AutoCloseable {
   PersonRecord describe(Staff.Member member) {
     synchronized (ledger) {
       Optional<UserId> keeper = directory.decrees().policy().flatMap(RecordsPolicy::keeper);
-      return PersonRecord.newBuilder()
-          .setUser(member.user().name())
-          .setName(member.name())
+      Optional<Profile> profile = ledger.profiles.of(member.user().name());
+      return registrar
+          .identityOf(member)
+          .setTitle(member.title())
+          .setSuspendedMs(
+              directory.isSuspended(member.user())
+                  ? directory.suspensionOf(member.user()).sinceMillis()
+                  : 0)
+          .setProvided(profile.filter(it -> !it.getDeleted()).isPresent())
+          .setHeld(profile.filter(Profile::getHeld).isPresent())
           .setDepartment(member.department())
-          .setLeft(member.left())
           .setMayHaveReturned(registrar.mayHaveReturned(member.user()))
           .setService(member.isService())
           .setKeeper(keeper.equals(Optional.of(member.user())))
-          .setStaffNumber(ledger.numbers.of(member.user().name()))
           .addAllDevices(
               Lists.transform(directory.devicesAndRetiredKeys(member.user()), ledger.devices::of))
           .addAllInvitationsExpireMs(invitations.expiries(member.user(), clock.millis()))

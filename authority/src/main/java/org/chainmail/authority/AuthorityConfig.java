@@ -3,6 +3,7 @@ package org.chainmail.authority;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.chainmail.wire.directory.ListedWitness;
  *
  * @param advertise what invitations say; if empty, the address that it listens on
  * @param relays what a new device dials first; the cluster then tells it the rest
+ * @param longestSuspension after which someone is revoked as a leaver
  */
 public record AuthorityConfig(
     String listen,
@@ -24,9 +26,22 @@ public record AuthorityConfig(
     List<HostAndPort> advertise,
     List<HostAndPort> relays,
     List<ListedWitness> witnesses,
-    BrowserConfig browsers) {
+    BrowserConfig browsers,
+    Duration longestSuspension) {
+  private static final int SUSPENSION_DAYS = 30;
+
   /** Keeps an invitation within the frame that a guest may send. */
   private static final int ADVERTISED_CHARS = 600;
+
+  public AuthorityConfig(
+      String listen,
+      int port,
+      List<HostAndPort> advertise,
+      List<HostAndPort> relays,
+      List<ListedWitness> witnesses,
+      BrowserConfig browsers) {
+    this(listen, port, advertise, relays, witnesses, browsers, Duration.ofDays(SUSPENSION_DAYS));
+  }
 
   /** On this machine only, on a free port. */
   public static AuthorityConfig local(List<HostAndPort> relays, List<HostAndPort> witnesses) {
@@ -48,6 +63,7 @@ public record AuthorityConfig(
             "metrics_port",
             "name",
             "hosts",
+            "suspension_days",
             "primary");
     return Settings.load(
         file, Stream.concat(own, BrowserConfig.SETTINGS.stream()).toArray(String[]::new));
@@ -77,7 +93,8 @@ public record AuthorityConfig(
         advertise,
         relays,
         witnesses(settings),
-        BrowserConfig.of(settings));
+        BrowserConfig.of(settings),
+        Duration.ofDays(settings.integer("suspension_days", 1, 3650, SUSPENSION_DAYS)));
   }
 
   private static List<ListedWitness> witnesses(Settings settings) throws Settings.Mistake {

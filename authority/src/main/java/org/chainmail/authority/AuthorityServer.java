@@ -207,6 +207,9 @@ public final class AuthorityServer implements AutoCloseable {
       if (service.authority().ledger().isSurelyRevoked(peer.id())) {
         throw new Disconnect(Disconnect.Reason.REVOKED, peer + " is revoked");
       }
+      if (service.authority().directory().isSuspended(peer)) {
+        throw Disconnect.suspended();
+      }
       sources.onAdmitted(connection, peer);
       return new Line(connection, peer);
     }

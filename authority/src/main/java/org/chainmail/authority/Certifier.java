@@ -235,7 +235,14 @@ final class Certifier {
     }
   }
 
+  void refuseIfSuspended(UserId user) throws AuthorityRefusal {
+    if (directory.isSuspended(user)) {
+      throw new AuthorityRefusal("the account " + user + " is suspended. Ask IT");
+    }
+  }
+
   private void checkUsable(Invitation invitation) throws IOException {
+    refuseIfSuspended(invitation.user());
     if (signIns.of(invitation.id()).isPresent()) {
       throw new AuthorityRefusal("that sign-in or invitation has been used: sign in again");
     }
@@ -251,9 +258,10 @@ final class Certifier {
       throws IOException {
     synchronized (ledger) {
       Staff.Member member =
-          directory
-              .staff()
-              .find(login)
+          ledger
+              .logins
+              .userStillCalled(login)
+              .flatMap(directory.staff()::find)
               .filter(it -> !it.left())
               .orElseThrow(
                   () ->
@@ -264,7 +272,8 @@ final class Certifier {
       if (member.isService()) {
         throw new AuthorityRefusal("'" + login + "' is a service, and nobody signs in as one");
       }
-      new AccountTies(ledger).require(login, account);
+      refuseIfSuspended(member.user());
+      new AccountTies(ledger).require(member.user().name(), account);
       Invitation invitation =
           invitations.issue(
               member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());

@@ -402,6 +402,10 @@ final class Decreer {
         || request.backup().filter(it -> directory.devices(it).isEmpty()).isPresent()) {
       throw new AuthorityRefusal("the holder and the backup must each have a device");
     }
+    if (directory.isSuspended(request.holder())
+        || request.backup().filter(directory::isSuspended).isPresent()) {
+      throw new AuthorityRefusal("neither the holder nor the backup may be suspended");
+    }
     long serial = serials.after(last.map(Handover::serial).orElse(0L));
     return Handover.issue(request, nowMillis, serial, key);
   }

@@ -67,7 +67,7 @@ final class Deeds {
     return acts;
   }
 
-  private static List<OperatorAct> acts(OperatorAct.Builder act, List<String> items) {
+  static List<OperatorAct> acts(OperatorAct.Builder act, List<String> items) {
     return Lists.partition(items, ITEMS_PER_ACT).stream()
         .map(some -> act.setDetail(String.join("; ", some)).build())
         .toList();
@@ -113,6 +113,7 @@ final class Deeds {
         + when(order.getReturning(), "returning")
         + when(order.getRenamed(), "renamed")
         + when(order.getRenumbered(), "renumbered")
+        + when(order.hasLogin(), "login " + order.getLogin())
         + when(order.hasService(), order.getService() ? "service" : "no service");
   }
 

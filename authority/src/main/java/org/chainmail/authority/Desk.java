@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import org.chainmail.authority.staff.Disablings;
+import org.chainmail.authority.staff.ProvisioningDesk;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.identity.ServerRole;
@@ -166,6 +168,15 @@ final class Desk {
             request, peer, () -> raiseLevel(new Level(request.getRaiseLevel().getLevel()), peer));
       }
       case CONFIRM_ADMIN -> change(request, peer, () -> confirm(request.getConfirmAdmin(), peer));
+      case SUSPEND -> {
+        Disablings disablings = new Disablings(new LedgerBooks(authority, peer));
+        yield change(request, peer, () -> reply.setPeople(disablings.take(request.getSuspend())));
+      }
+      case PROVISION, CHANGE_GROUP -> change(request, peer, () -> provided(request, peer));
+      case FIND_PROFILES, FIND_GROUPS -> {
+        refuseIfBehind(peer); // A provider or a ward would act on what is missing.
+        yield provided(request, peer);
+      }
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
       case HAND_OVER -> {
@@ -220,6 +231,14 @@ final class Desk {
           KIND_NOT_SET ->
           throw new AuthorityRefusal("this release takes no such request from " + peer);
     };
+  }
+
+  private AuthorityReply.Builder provided(AuthorityRequest request, Certificate operator)
+      throws IOException {
+    synchronized (authority.ledger()) {
+      return AuthorityReply.newBuilder()
+          .setProvided(new ProvisioningDesk(new LedgerBooks(authority, operator)).answer(request));
+    }
   }
 
   private AuthorityReply.Builder changeAttention(AuthorityRequest request, Certificate device)
@@ -287,7 +306,9 @@ final class Desk {
     long before = authority.ledger().bytes();
     AuthorityReply.Builder reply = make(request, peer, change);
     // An order that is repeated after a failover revokes nothing more, but confirms what it did.
-    boolean dismisses = request.getOrders().getOrdersList().stream().anyMatch(Order::getLeaves);
+    boolean dismisses =
+        request.hasSuspend()
+            || request.getOrders().getOrdersList().stream().anyMatch(Order::getLeaves);
     return confirmed(dismisses || authority.ledger().lastRevokedAt() > before, reply);
   }
 
@@ -489,6 +510,9 @@ final class Desk {
   private void requireInGoodStanding(Certificate peer) throws AuthorityRefusal {
     if (authority.directory().isRevoked(peer.id())) {
       throw new AuthorityRefusal(peer + " is revoked");
+    }
+    if (peer.role() == Role.DEVICE) {
+      authority.certifier().refuseIfSuspended(peer.subject());
     }
     if (ServerRole.of(peer.role()).isEmpty() && !authority.directory().lists(peer)) {
       refuseIfBehind(peer);

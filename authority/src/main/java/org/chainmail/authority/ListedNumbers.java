@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.authority.StaffList.Person;
+import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.frames.directory.Names;
 
 /** The staff numbers in one list, and whether each picks out one person. */
@@ -17,12 +18,8 @@ final class ListedNumbers {
 
   /** Empty for a placeholder. A row of nines is one, unless the numbers have come that far. */
   Optional<Person> holderOf(String number) {
-    String key = StaffNumbers.key(number);
-    boolean isFiller =
-        StaffNumbers.beforeNines(number).filter(it -> !firstHolders.containsKey(it)).isPresent();
-    return isFiller || StaffNumbers.isPlaceholder(number)
-        ? Optional.empty()
-        : Optional.ofNullable(firstHolders.get(key));
+    return Optional.ofNullable(firstHolders.get(StaffNumbers.key(number)))
+        .filter(_ -> StaffNumbers.isReal(number, firstHolders::containsKey));
   }
 
   /** Why nothing would tell this person from a namesake, if that is so. */

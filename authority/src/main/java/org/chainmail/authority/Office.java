@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.chainmail.authority.group.Scribe;
 import org.chainmail.authority.notes.Notebook;
+import org.chainmail.authority.staff.Disablings;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -51,6 +52,7 @@ final class Office implements Service {
     scribe.onceSafe(opened::countDown);
     threads.every(RESIGN_INTERVAL, authority::signHead);
     threads.every(RESIGN_INTERVAL, this::archiveUnlessBehind);
+    threads.every(RESIGN_INTERVAL, () -> endSuspensions(config.longestSuspension()));
     threads.every(RESIGN_INTERVAL, authority.certifier()::forgetOldSignIns);
     threads.every(Duration.ofSeconds(1), this::replaceHeadFromFuture);
     threads.every(Duration.ofSeconds(1), () -> devices.pager.keepTimetables(copies));
@@ -116,6 +118,8 @@ final class Office implements Service {
   public void bindTo(MeterRegistry registry) {
     authority.directory().bindHeadTo(registry);
     devices.bindTo(registry);
+    Gauge.builder("chainmail.disablings.held", authority.ledger().profiles::heldCount)
+        .register(registry);
     Gauge.builder("chainmail.authority.mirrors", copies.followers::count).register(registry);
   }
 
@@ -134,6 +138,15 @@ final class Office implements Service {
         .filter(it -> it.issuedAtMillis() > authority.nowMillis())
         .isPresent()) {
       authority.signHead();
+    }
+  }
+
+  /** Only once the servers have been heard, since a restore may have lost that one was undone. */
+  private void endSuspensions(Duration longest) throws IOException {
+    if (copies.followers.hasHadAServer() && copies.whyBehind().isEmpty()) {
+      synchronized (authority.ledger()) {
+        new Disablings(new LedgerBooks(authority, null)).revokeThoseSuspendedFor(longest);
+      }
     }
   }
 

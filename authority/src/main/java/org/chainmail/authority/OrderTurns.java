@@ -73,6 +73,8 @@ final class OrderTurns {
     String kind = request.getKindCase().name();
     return switch (request.getKindCase()) {
       case NAME_KEEPER, LIST_ROLES -> Matters.only(kind);
+      case SUSPEND -> Matters.only(kind);
+      case CHANGE_GROUP -> Matters.only(kind + " " + request.getChangeGroup().getId());
       case MUTE, GO_OFF_DUTY -> Matters.only(kind + " " + giver.subject());
       case ORDERS ->
           Matters.ofPeople(Lists.transform(request.getOrders().getOrdersList(), Order::getUser))

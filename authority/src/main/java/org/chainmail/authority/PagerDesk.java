@@ -104,7 +104,8 @@ final class PagerDesk implements AutoCloseable {
   }
 
   /** The caller holds the ledger's lock. */
-  Decreed listRoles(List<ListRole> orders) throws IOException {
+  Decreed listRoles(List<ListRole> byLogin) throws IOException {
+    List<ListRole> orders = byLogin.stream().map(authority.ledger().logins::withUsers).toList();
     List<ListRole> whole = new ArrayList<>();
     for (ListRole order : orders) {
       timekeeper.check(order);

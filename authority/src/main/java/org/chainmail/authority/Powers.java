@@ -40,6 +40,13 @@ record Powers(DirectoryState directory) {
   }
 
   private List<Scope> neededFor(AuthorityRequest request) {
+    if (request.hasSuspend()) {
+      return request.getSuspend().hasHeld()
+          ? List.of(Scope.HELP_DESK)
+          : request.getSuspend().getUsersList().stream()
+              .map(it -> toLetIn(new UserId(it)))
+              .toList();
+    }
     if (request.hasCertify()) {
       return request.getCertify().getApplicantsList().stream()
           .map(this::toCertify)
@@ -59,11 +66,14 @@ record Powers(DirectoryState directory) {
               DIRECTIONS,
               FOLLOW,
               OPERATORS,
+              FIND_PROFILES,
+              FIND_GROUPS,
               ACTS_FROM ->
               Scope.AUDIT;
           case ORDERS -> Scope.AUDIT; // Each is judged by itself.
           case REVOKE -> toRevoke(request.getRevoke());
           case CONFIRM_ADMIN -> Scope.HELP_DESK;
+          case PROVISION, CHANGE_GROUP -> Scope.PROVISIONING;
           case LIST_ROLES -> Scope.ROTAS;
           case NAME_KEEPER -> Scope.RECORDS;
           case CERTIFY_TLS ->

@@ -92,7 +92,7 @@ final class ProviderDesk {
         authority.certifier().inviteSignedIn(login, vouched.account(), advertised.get());
     LOG.info("The provider vouched for {}", invitation.user());
     return Vouched.newBuilder()
-        .setUser(login)
+        .setUser(invitation.user().name())
         .setInvitation(invitation.toText())
         .setSession(vouched.sessionHint().map(sessions::seal).orElse(""))
         .build();

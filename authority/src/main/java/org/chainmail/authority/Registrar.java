@@ -3,6 +3,9 @@ package org.chainmail.authority;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.authority.staff.Logins;
+import org.chainmail.authority.staff.Recognition;
+import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
@@ -10,14 +13,18 @@ import org.chainmail.frames.directory.Names;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Suspension;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Invite;
+import org.chainmail.wire.authority.Login;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.StaffNumber;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.Staff;
@@ -51,10 +58,17 @@ final class Registrar {
 
   private final DirectoryState directory;
   private final StaffNumbers numbers;
+  private final Logins logins;
   private final Serials serials;
   private final SigningKey key;
 
-  Registrar(DirectoryState directory, StaffNumbers numbers, Serials serials, SigningKey key) {
+  Registrar(
+      DirectoryState directory,
+      StaffNumbers numbers,
+      Logins logins,
+      Serials serials,
+      SigningKey key) {
+    this.logins = logins;
     this.serials = serials;
     this.numbers = numbers;
     this.directory = directory;
@@ -66,32 +80,54 @@ final class Registrar {
     Vetting.checkDisplayName(user, order.getName());
     Vetting.checkDisplayName(user, order.getDepartment());
     Vetting.checkDisplayName(user, order.getStaffNumber());
+    Vetting.checkDisplayName(user, order.getTitle());
     Staff.Member known = directory.staff().find(user.name()).orElse(null);
     checkSubject(user);
+    checkLogin(order);
     if (known == null || order.getLeaves()) {
       return;
     }
-    String bound = numbers.of(user.name());
-    if (!bound.isEmpty() && changesNumber(order) && !order.getRenumbered()) {
-      throw new AuthorityRefusal(
-          "%s is the login of staff number %s, whose conversations %s could then read. Give a new person another, or add --renumbered if it is the same one"
-              .formatted(
-                  user,
-                  bound,
-                  order.getStaffNumber().isEmpty()
-                      ? "someone with no number"
-                      : "staff number " + order.getStaffNumber()));
+    Optional<String> doubt = Recognition.doubtAbout(identityOf(known).build(), order);
+    if (doubt.isPresent()) {
+      throw new AuthorityRefusal(doubt.get());
     }
-    if (known.left() && !order.getReturning()) {
-      throw new AuthorityRefusal(
-          user
-              + " was revoked as a leaver, and whoever gets that login can read their conversations."
-              + " Give a new person another, or invite the same one with --returning");
+  }
+
+  /** All that tells them from someone else. */
+  PersonRecord.Builder identityOf(Staff.Member member) {
+    String user = member.user().name();
+    return PersonRecord.newBuilder()
+        .setUser(user)
+        .setLogin(logins.of(user).equals(user) ? "" : logins.of(user))
+        .setName(member.name())
+        .setLeft(member.left())
+        .setStaffNumber(numbers.of(user));
+  }
+
+  /** No word may mean two people, whether as a login or as a user. */
+  private void checkLogin(Order order) throws AuthorityRefusal {
+    String user = order.getUser();
+    if (changesLogin(order)) {
+      requireLevelFour(directory, "a login that differs from the first");
+      Vetting.checkDisplayName(user, order.getLogin());
     }
-    if (!order.getRenamed() && !Names.samePerson(known.name(), nameAfter(order))) {
-      throw new AuthorityRefusal(
-          "%s is the login of \"%s\", whose conversations \"%s\" could then read. Give a new person another, or add --renamed if it is the same one"
-              .formatted(user, known.name(), order.getName()));
+    for (String login : order.hasLogin() ? List.of(user, order.getLogin()) : List.of(user)) {
+      String owner = logins.userOf(login);
+      if (!owner.equals(user) && directory.staff().find(owner).isPresent()) {
+        throw new AuthorityRefusal(
+            "%s is the login of the user %s, and is never given to another"
+                .formatted(login, owner));
+      }
+    }
+  }
+
+  private boolean changesLogin(Order order) {
+    return order.hasLogin() && !order.getLogin().equals(logins.of(order.getUser()));
+  }
+
+  static void requireLevelFour(DirectoryState directory, String what) throws AuthorityRefusal {
+    if (directory.level().isBelow(Level.FOUR)) {
+      throw new AuthorityRefusal(what + " needs feature level 4. See docs/upgrading.md");
     }
   }
 
@@ -193,14 +229,20 @@ final class Registrar {
         order.getLeaves()
             ? Listing.Standing.LEFT
             : service ? Listing.Standing.SERVICE : Listing.Standing.STAFF;
+    String title =
+        service || directory.level().isBelow(Level.FOUR)
+            ? ""
+            : order.hasTitle() ? order.getTitle() : known.map(Staff.Member::title).orElse("");
     boolean listedSo =
         known
             .filter(it -> !it.listing().isEmpty() && it.left() == order.getLeaves())
             .filter(it -> it.left() || it.isService() == service)
             .filter(it -> it.name().equals(name) && it.department().equals(department))
+            .filter(it -> it.title().equals(title))
             .isPresent();
     if (!listedSo) {
-      Listing listing = Listing.issue(user, name, department, standing, serial, key);
+      Listing listing =
+          new Listing(user, name, title, department, standing, serial, new byte[0]).signedBy(key);
       change.addListings(Protos.bytes(listing.encode()));
     }
     if (order.getLeaves()) {
@@ -216,6 +258,11 @@ final class Registrar {
       change.addReturned(user.name());
       Revocation back = Revocation.returnAfter(user, directory.lastDeparture(user), key);
       change.addRevocations(Protos.bytes(back.encode()));
+      Suspension last = directory.suspensionOf(user);
+      if (last.isInForce()) {
+        change.addRevocations(
+            Protos.bytes(last.next(false, false, serials.clock().millis()).of(user, key).encode()));
+      }
     }
     // Only beside a listing, because alone it would also untie the login from its account.
     if (!listedSo
@@ -226,6 +273,9 @@ final class Registrar {
     if (changesNumber(order)) {
       change.addStaffNumbers(
           StaffNumber.newBuilder().setUser(user.name()).setNumber(order.getStaffNumber()));
+    }
+    if (changesLogin(order)) {
+      change.addLogins(Login.newBuilder().setUser(user.name()).setLogin(order.getLogin()));
     }
     invited.ifPresent(change::addInvited);
     return new Approved(order, invited, known, !numbers.of(user.name()).isEmpty(), change.build());

@@ -2,10 +2,13 @@ package org.chainmail.authority;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.chainmail.authority.Seals.Matter;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Listing;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.GroupChange;
 import org.chainmail.wire.directory.Staff;
 
 /**
@@ -32,6 +35,13 @@ record SealedSalvage(Ledger ledger) {
     if (lost.hasTimetable() && settles(lost, Matter.TIMETABLE, lost.getTimetable().getRole())) {
       listed.setTimetable(lost.getTimetable());
     }
+    lost.getLoginsList().stream()
+        .filter(it -> settles(lost, Matter.LOGIN, it.getUser()))
+        .forEach(listed::addLogins);
+    if (lost.hasProfile() && settles(lost, Matter.PROFILE, lost.getProfile().getUser())) {
+      listed.setProfile(lost.getProfile());
+    }
+    groupChangeIn(lost).ifPresent(listed::setGroup);
     if (!lost.getRedeemed().isEmpty()
         && !ledger.invitations.isUsed(Protos.hash(lost.getRedeemed()))) {
       listed.setRedeemed(lost.getRedeemed()).setRedeemedBy(lost.getRedeemedBy());
@@ -40,6 +50,21 @@ record SealedSalvage(Ledger ledger) {
         .filter(part -> part.build().getSerializedSize() > 0)
         .map(part -> part.setSerial(lost.getSerial()))
         .toList();
+  }
+
+  private Optional<GroupChange> groupChangeIn(DirectoryChange lost) {
+    GroupChange group = lost.getGroup();
+    GroupChange nothing = GroupChange.newBuilder().setId(group.getId()).build();
+    Predicate<String> isLater = user -> settles(lost, Matter.SEAT, List.of(group.getId(), user));
+    GroupChange later =
+        (settles(lost, Matter.GROUP, group.getId()) ? group : nothing)
+            .toBuilder()
+                .clearAdded()
+                .clearRemoved()
+                .addAllAdded(group.getAddedList().stream().filter(isLater).toList())
+                .addAllRemoved(group.getRemovedList().stream().filter(isLater).toList())
+                .build();
+    return Optional.of(later).filter(it -> !it.equals(nothing));
   }
 
   /** That also unties a login, so an account that it has been tied to since is named again. */

@@ -1,12 +1,15 @@
 package org.chainmail.authority;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.GroupChange;
 import org.chainmail.wire.identity.Issuer;
 
 /**
@@ -20,7 +23,12 @@ final class Seals {
   enum Matter {
     ACCOUNT,
     AFFIRMATION,
+    GROUP,
     INVITATIONS,
+    LOGIN,
+    PROFILE,
+    /** Of one user in one group. */
+    SEAT,
     STAFF_NUMBER,
     SUBSCRIPTION,
     TIMETABLE
@@ -63,6 +71,17 @@ final class Seals {
     }
     if (change.hasSubscription()) {
       note(Matter.SUBSCRIPTION, change.getSubscription().getDevice(), change);
+    }
+    change.getLoginsList().forEach(it -> note(Matter.LOGIN, it.getUser(), change));
+    if (change.hasProfile()) {
+      note(Matter.PROFILE, change.getProfile().getUser(), change);
+    }
+    GroupChange group = change.getGroup();
+    if (group.hasName() || group.getDeletes()) {
+      note(Matter.GROUP, group.getId(), change);
+    }
+    for (String user : Iterables.concat(group.getAddedList(), group.getRemovedList())) {
+      note(Matter.SEAT, List.of(group.getId(), user), change);
     }
     if (change.hasTimetable()) {
       note(Matter.TIMETABLE, change.getTimetable().getRole(), change);

@@ -94,6 +94,7 @@ final class SharedPcDesk {
       throw new AuthorityRefusal(
           "that spare key has been revoked, perhaps along with one of your devices: make a new one");
     }
+    authority.certifier().refuseIfSuspended(spare.subject());
     if (vouchedFor) {
       authority.certifier().useUpForSignIn(asked.getInvitation(), spare, asked.getSigningKey());
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,7 +31,7 @@ import org.chainmail.wire.TextFiles;
 
 /**
  * A CSV file as a personnel department would save it: any usual separator, titles above the
- * headings, other columns and empty rows. Any row that is wrong stops the whole file.
+ * headings, other columns and empty rows.
  */
 record Sheet(Path file, SheetFormat format, List<String> headings, List<Row> rows) {
   private static final int MOST_BYTES = 128 << 20;
@@ -154,6 +155,12 @@ record Sheet(Path file, SheetFormat format, List<String> headings, List<Row> row
 
   /** Gives each row that names somebody, and then fails with the lines of all that were refused. */
   void forEach(int userColumn, RowReader reader) throws IOException {
+    forEach(userColumn, reader, (_, _) -> false);
+  }
+
+  /** It may set aside a row that is refused. A slip that could hide rows still stops the file. */
+  void forEach(int userColumn, RowReader reader, BiPredicate<Row, String> setsAside)
+      throws IOException {
     List<String> mistakes = new ArrayList<>();
     boolean empty = true;
     int narrowest =
@@ -182,7 +189,9 @@ record Sheet(Path file, SheetFormat format, List<String> headings, List<Row> row
         }
         reader.take(row);
       } catch (AuthorityRefusal e) {
-        mistakes.add("line " + row.line + ": " + e.getMessage());
+        if (!setsAside.test(row, String.valueOf(e.getMessage()))) {
+          mistakes.add("line " + row.line + ": " + e.getMessage());
+        }
       }
     }
     requireNone(file, mistakes);

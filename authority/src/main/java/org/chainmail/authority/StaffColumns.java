@@ -12,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Which columns of a staff list say what, by their headings. -1 stands for none. */
 record StaffColumns(
-    int user, int wholeName, int name, int firstName, int lastName, int department, int number) {
+    int user,
+    int wholeName,
+    int name,
+    int firstName,
+    int lastName,
+    int department,
+    int number,
+    int title) {
   // The headings looked for, best first, folded and with only letters and digits.
   private static final List<String> USER =
       List.of(
@@ -36,6 +43,8 @@ record StaffColumns(
   private static final List<String> LAST_NAME =
       List.of("lastname", "surname", "familyname", "nachname");
   private static final List<String> DEPARTMENT = List.of("department", "dept", "abteilung");
+  private static final List<String> TITLE =
+      List.of("jobtitle", "positiontitle", "businesstitle", "title");
   private static final List<String> NUMBER =
       List.of(
           "staffnumber",
@@ -77,11 +86,12 @@ record StaffColumns(
         find(headings, null, FIRST_NAME),
         find(headings, null, LAST_NAME),
         find(headings, null, DEPARTMENT),
-        find(headings, numberHeading, NUMBER));
+        find(headings, numberHeading, NUMBER),
+        find(headings, null, TITLE));
   }
 
   List<Integer> all() {
-    return List.of(user, wholeName, name, firstName, lastName, department, number);
+    return List.of(user, wholeName, name, firstName, lastName, department, number, title);
   }
 
   /** Beside a first name alone, "Name" means the surname, and beside a surname the first name. */

@@ -105,7 +105,7 @@ final class StaffDesk {
 
   People person(String login) {
     People.Builder found = People.newBuilder();
-    authority.directory().staff().find(login).map(authority::describe).ifPresent(found::addPeople);
+    new LedgerBooks(authority, null).called(login).ifPresent(found::addPeople);
     return found.build();
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.authority;
 
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -14,6 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.chainmail.authority.staff.KnownPeople;
+import org.chainmail.authority.staff.Logins;
+import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.UserId;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotedLogins what could be logins inside rows of several lines, with each row's line
  * @param remarks what the operator should hear of how it was read
  * @param doubtfulHeadings quoted: the unknown columns that could mark someone as gone
+ * @param doubts the rows that were set aside
  */
 public record StaffList(
     Path file,
@@ -41,19 +45,42 @@ public record StaffList(
     Set<UserId> gone,
     Map<String, Long> quotedLogins,
     List<String> remarks,
-    String doubtfulHeadings) {
+    String doubtfulHeadings,
+    List<Doubt> doubts) {
+  /** A row that cannot be taken as it is. Whoever it may be about is left as they are. */
+  public record Doubt(long line, String login, List<String> cells, String why) {
+    String describe() {
+      return "line " + line + ": " + why;
+    }
+  }
 
-  /** The department or the staff number is absent if the list has no such column. */
+  private static final String NAMESAKE_RISK =
+      "a newcomer who has a colleague's login and name could read that colleague's conversations";
+
+  /** Entra's mark in the login of a guest. */
+  private static final Pattern GUEST = Pattern.compile("[^\\s#]+#ext#@[^\\s#]+");
+
+  /** What is optional is absent if the list has no such column. {@code user} is for a newcomer. */
   public record Person(
       long line,
       UserId user,
+      String login,
       String displayName,
+      Optional<String> title,
       Optional<String> department,
       Optional<String> number) {
+    Doubt inDoubt(String why) {
+      return new Doubt(line, login, List.of(login, displayName, number.orElse("")), why);
+    }
+
     public Order.Builder toOrder() {
       Order.Builder order = Order.newBuilder().setUser(user.name()).setName(displayName);
       department.ifPresent(order::setDepartment);
       number.ifPresent(order::setStaffNumber);
+      title.ifPresent(order::setTitle);
+      if (!login.equals(user.name())) {
+        order.setLogin(login);
+      }
       return order;
     }
   }
@@ -66,6 +93,17 @@ public record StaffList(
    */
   public static StaffList read(
       Path file, SheetFormat format, @Nullable String nameHeading, @Nullable String numberHeading)
+      throws IOException {
+    return read(file, format, nameHeading, numberHeading, false);
+  }
+
+  /** The same, but a row that is wrong is only set aside, if {@code setsAside}. */
+  public static StaffList read(
+      Path file,
+      SheetFormat format,
+      @Nullable String nameHeading,
+      @Nullable String numberHeading,
+      boolean setsAside)
       throws IOException {
     String userHeading = format.userHeading();
     Sheet sheet =
@@ -82,6 +120,7 @@ public record StaffList(
     Map<UserId, Person> people = new LinkedHashMap<>();
     List<Person> posts = new ArrayList<>();
     Set<UserId> gone = new HashSet<>();
+    List<Doubt> doubts = new ArrayList<>();
     sheet.forEach(
         columns.user(),
         row -> {
@@ -91,6 +130,10 @@ public record StaffList(
             posts.add(person(row, columns));
             add(posts.getLast(), people);
           }
+        },
+        (row, why) -> {
+          String login = Logins.folded(StaffColumns.cell(row.cells(), columns.user()));
+          return setsAside && doubts.add(new Doubt(row.line(), login, row.cells(), why));
         });
     gone.removeAll(people.keySet()); // One post of theirs has ended, and another has not.
     return new StaffList(
@@ -101,7 +144,8 @@ public record StaffList(
         gone,
         sheet.quotedLogins(columns.user()),
         remarks(sheet, departures, gone.size()),
-        sheet.quotedHeadings(departures.doubtful()));
+        sheet.quotedHeadings(departures.doubtful()),
+        List.copyOf(doubts));
   }
 
   private static List<String> remarks(Sheet sheet, Departures departures, int gone) {
@@ -127,11 +171,11 @@ public record StaffList(
 
   /** On a known login that no staff number shows to be theirs. */
   public Set<UserId> possibleNamesakes(List<PersonRecord> directory) {
-    Map<String, PersonRecord> known = Maps.uniqueIndex(directory, PersonRecord::getUser);
+    KnownPeople known = new KnownPeople(directory);
     Set<Person> unnumbered = Set.copyOf(unnumbered());
     Set<UserId> possible = new LinkedHashSet<>();
     for (Person person : people) {
-      PersonRecord owner = known.get(person.user.name());
+      PersonRecord owner = known.called(person.login).orElse(null);
       if (owner != null && Namesakes.couldTake(owner, !unnumbered.contains(person))) {
         String bound = owner.getStaffNumber();
         boolean keepsName =
@@ -149,31 +193,39 @@ public record StaffList(
 
   public void requireKnownColumns() throws IOException {
     if (!doubtfulHeadings.isEmpty()) {
+      Sheet.requireNone(file, doubts.stream().map(Doubt::describe).toList());
       throw new IOException(
           "Nothing was changed. %s has unknown columns, which could say that someone has gone: %s. Take out the rows of all who have, and name each column with --ignore-column."
               .formatted(file, doubtfulHeadings));
     }
   }
 
-  public void requireNumbers() throws IOException {
-    String risk =
-        "a newcomer who has a colleague's login and name could read that colleague's conversations";
+  public void requireNumberColumn() throws IOException {
     if (people.stream().anyMatch(person -> person.number.isEmpty())) {
       throw new IOException(
           "Nothing was changed. %s has no column of staff numbers, so %s. Name the column with --number-column, or accept that with --without-numbers."
-              .formatted(file, risk));
+              .formatted(file, NAMESAKE_RISK));
     }
+  }
+
+  /** The rows that have no staff number of their own. */
+  List<Doubt> withoutNumbers() {
     ListedNumbers numbers = new ListedNumbers(people);
-    List<String> mistakes = new ArrayList<>();
+    List<Doubt> found = new ArrayList<>();
     for (Person person : people) {
-      Optional<String> flaw = numbers.flawOf(person);
-      if (flaw.isPresent()) {
-        mistakes.add(
-            "line %d: %s %s, so %s. Give one of their own, or accept that with --without-numbers"
-                .formatted(person.line, person.user, flaw.get(), risk));
-      }
+      numbers
+          .flawOf(person)
+          .map(
+              flaw ->
+                  "%s %s, so %s. Give one of their own, or accept that with --without-numbers"
+                      .formatted(person.user, flaw, NAMESAKE_RISK))
+          .ifPresent(why -> found.add(person.inDoubt(why)));
     }
-    Sheet.requireNone(file, mistakes);
+    return found;
+  }
+
+  public void requireNumbers() throws IOException {
+    Sheet.requireNone(file, withoutNumbers().stream().map(Doubt::describe).toList());
   }
 
   /** However short its row is, a stray quote must not make a leaver of someone on the list. */
@@ -217,7 +269,11 @@ public record StaffList(
   }
 
   private static Person person(Sheet.Row row, StaffColumns columns) throws AuthorityRefusal {
-    UserId user = Sheet.login(StaffColumns.cell(row.cells(), columns.user()));
+    String written = StaffColumns.cell(row.cells(), columns.user());
+    String login = Logins.folded(written);
+    UserId user = GUEST.matcher(login).matches() ? Logins.userFor(login) : Sheet.login(written);
+    String title = StaffColumns.cell(row.cells(), columns.title());
+    Vetting.checkDisplayName(user, title);
     String name = columns.nameIn(row.cells());
     String department = StaffColumns.cell(row.cells(), columns.department());
     Vetting.checkDisplayName(user, name);
@@ -226,7 +282,9 @@ public record StaffList(
     return new Person(
         row.line(),
         user,
+        login,
         name.isEmpty() ? user.name() : name,
+        Optional.of(title).filter(_ -> columns.title() >= 0),
         Optional.of(department).filter(_ -> columns.department() >= 0),
         Optional.of(StaffColumns.cell(row.cells(), columns.number()))
             .filter(_ -> columns.number() >= 0));

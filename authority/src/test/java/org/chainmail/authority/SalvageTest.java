@@ -25,6 +25,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.RecordsPolicy;
@@ -303,10 +304,15 @@ class SalvageTest {
         StaffPlan.of(
             hospital.operator().people(),
             list,
-            Set.of(BEN),
-            Set.of(),
-            true,
-            Optional.of(Duration.ofDays(1)));
+            new StaffPlan.Terms(
+                Set.of(BEN),
+                Set.of(),
+                Order.getDefaultInstance(),
+                true,
+                false,
+                false,
+                Optional.of(Duration.ofDays(1)),
+                Level.NEWEST));
     hospital.operator().draft(sync.steps().stream().map(StaffPlan.Step::order).toList()).apply();
 
     handBack(current);

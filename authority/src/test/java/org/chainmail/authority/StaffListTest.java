@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.chainmail.protocol.Level;
+import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +23,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StaffListTest {
+  private static final StaffPlan.Terms TERMS =
+      new StaffPlan.Terms(
+          Set.of(),
+          Set.of(),
+          Order.getDefaultInstance(),
+          true,
+          false,
+          false,
+          Optional.of(Duration.ofDays(1)),
+          Level.NEWEST);
+
   private static final List<String> STAFF = List.of("zoe: Zoë O'Neil", "bob: Bob Ray, RN");
   private static final String PLAIN = "user,name\nzoe,Zoë O'Neil\nbob,\"Bob Ray, RN\"\n";
 
@@ -110,10 +123,7 @@ class StaffListTest {
             .map(user -> PersonRecord.newBuilder().setUser(user).build())
             .toList();
 
-    assertThatThrownBy(
-            () ->
-                StaffPlan.of(
-                    staff, list, Set.of(), Set.of(), true, Optional.of(Duration.ofDays(1))))
+    assertThatThrownBy(() -> StaffPlan.of(staff, list, TERMS))
         .hasMessageContainingAll(": 2\n", "line 2: b is named only", "line 2: c is named only");
   }
 
@@ -133,10 +143,7 @@ class StaffListTest {
     List<PersonRecord> staff = List.of(PersonRecord.newBuilder().setUser("ben").build());
 
     assertThat(people(list)).containsExactly("ada: Ada", "cy: Cy", "di: Di");
-    assertThat(
-            StaffPlan.of(staff, list, Set.of(), Set.of(), true, Optional.of(Duration.ofDays(1)))
-                .count(StaffPlan.Change.LEAVES))
-        .isOne();
+    assertThat(StaffPlan.of(staff, list, TERMS).count(StaffPlan.Change.LEAVES)).isOne();
   }
 
   @Test

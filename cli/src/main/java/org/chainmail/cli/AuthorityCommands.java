@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
       RootCommand.class,
       ReplaceKeyCommand.class,
       ConfirmCommand.class,
+      SuspendCommand.class,
       RevokeCommand.class,
       OperatorsCommand.class,
       ActsCommands.Log.class,

@@ -72,16 +72,20 @@ final class InvitationOptions {
     return Duration.ofDays(days);
   }
 
-  StaffList read(Path list, Consumer<String> operator) throws IOException {
-    StaffList read = StaffList.read(list, sheet.format(), nameColumn, numberColumn);
+  /** With {@code setsAside}, a row that is wrong does not stop the others. */
+  StaffList read(Path list, boolean setsAside, Consumer<String> operator) throws IOException {
+    StaffList read = StaffList.read(list, sheet.format(), nameColumn, numberColumn, setsAside);
     if (!withoutNumbers) {
+      read.requireNumberColumn();
+    }
+    if (!withoutNumbers && !setsAside) {
       read.requireNumbers();
     }
     read.requireKnownColumns();
     read.remarks().forEach(operator);
 
     List<StaffList.Person> unnumbered = read.unnumbered();
-    if (!unnumbered.isEmpty()) {
+    if (withoutNumbers && !unnumbered.isEmpty()) {
       operator.accept(
           "People with no staff number of their own: %d, such as %s. Namesakes cannot be told apart: a newcomer who is given the login and name of one of them reads that person's conversations."
               .formatted(unnumbered.size(), unnumbered.getFirst().user()));

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.chainmail.authority.StaffList;
-import org.chainmail.authority.StaffNumbers;
+import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;
@@ -127,7 +127,7 @@ final class InviteCommand extends AuthorityAction {
     if (user != null || staff == null || !name.isEmpty() || number != null || service || confirms) {
       throw misuse("Give either USER, with any options about that one person, or --csv.");
     }
-    StaffList list = options.read(staff, this::tell);
+    StaffList list = options.read(staff, false, this::tell);
     Set<UserId> uninvited = options.possibleNamesakes(list, authority.people());
     InvitationOptions.tellOfUninvited(uninvited, this::tell);
     List<Order> orders =

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.authority.StaffPlan;
+import org.chainmail.authority.staff.Logins;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.connectors.text.TextTable;
@@ -65,13 +66,22 @@ final class ListCommand extends AuthorityAction {
 
   private static boolean matches(PersonRecord person, List<String> words) {
     String text =
-        Folding.fold(String.join(" ", person.getUser(), person.getName(), person.getStaffNumber()));
+        Folding.fold(
+            String.join(
+                " ",
+                person.getUser(),
+                person.getLogin(),
+                person.getName(),
+                person.getTitle(),
+                person.getDepartment(),
+                person.getStaffNumber()));
     return words.stream().allMatch(text::contains);
   }
 
   private boolean showIfKnown(UserId login, AuthorityClient authority) throws IOException {
     Optional<PersonRecord> person = authority.person(login);
-    List<Certificate> held = authority.certificates(login);
+    List<Certificate> held =
+        authority.certificates(person.map(it -> new UserId(it.getUser())).orElse(login));
     if (invitations) {
       person.ifPresent(this::showInvitations);
     } else {
@@ -101,7 +111,11 @@ final class ListCommand extends AuthorityAction {
       int open = person.getInvitationsExpireMsCount();
       long held = StaffPlan.usableDevices(person);
       String state =
-          person.getLeft() ? "left" : held > 0 ? "enrolled" : open > 0 ? "invited" : "listed";
+          person.getLeft()
+              ? "left"
+              : person.getSuspendedMs() > 0
+                  ? "suspended"
+                  : held > 0 ? "enrolled" : open > 0 ? "invited" : "listed";
       if (json) {
         out()
             .println(
@@ -114,11 +128,13 @@ final class ListCommand extends AuthorityAction {
       } else {
         table.add(
             person.getUser(),
-            person.getService() && !person.getLeft() ? "service" : state,
+            person.getService() && !person.getLeft() && person.getSuspendedMs() == 0
+                ? "service"
+                : state,
             held,
             open,
             person.getDepartment(),
-            person.getName());
+            person.getName() + (person.getLogin().isEmpty() ? "" : " <" + person.getLogin() + ">"));
       }
     }
     if (!json) {
@@ -160,6 +176,8 @@ final class ListCommand extends AuthorityAction {
     return new JsonObject()
         .put("user", person.getUser())
         .put("name", person.getName())
+        .put("login", Logins.of(person))
+        .put("title", person.getTitle())
         .put("department", person.getDepartment());
   }
 }

@@ -55,6 +55,9 @@ final class RevokeCommand extends AuthorityAction {
 
   @Override
   int run(AuthorityClient authority) throws IOException {
+    if (authority.certificateIds(name).isEmpty()) { // It may be someone's later login.
+      name = authority.person(name).map(it -> new UserId(it.getUser())).orElse(name);
+    }
     if (scope.invitations) {
       authority.cancelInvitations(name);
       tell("No invitation issued so far for " + name + " will work.");

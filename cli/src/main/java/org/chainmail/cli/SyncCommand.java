@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.chainmail.authority.StaffList;
 import org.chainmail.authority.StaffPlan;
 import org.chainmail.authority.StaffPlan.Change;
+import org.chainmail.authority.staff.Logins;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;
@@ -30,13 +31,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "sync",
-    description = "Show what a whole staff list would change, or with --apply change it all.")
+    description = "Show what a whole staff list would change, or with --apply change it.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the required fields.
 final class SyncCommand extends AuthorityAction {
   @Parameters(paramLabel = "FILE", description = "Everyone on the staff. The rest are leavers.")
   Path staff;
 
-  @Option(names = "--apply", description = "Make all of the changes, or none if one is refused.")
+  @Option(names = "--apply", description = "Make the changes, but for any row that is in doubt.")
   boolean apply;
 
   @Option(
@@ -55,25 +56,28 @@ final class SyncCommand extends AuthorityAction {
 
   @Option(
       names = "--new-logins",
-      description = "Revoke the old login of anyone whose staff number is listed under another.")
+      description = "Take a known staff number under another login for a leaver and a joiner.")
   boolean newLogins;
 
   @Mixin InvitationOptions options;
 
   @Override
   int run(AuthorityClient authority) throws IOException {
-    StaffList list = options.read(staff, this::tell);
+    StaffList list = options.read(staff, true, this::tell);
     List<PersonRecord> directory = authority.people();
     SiteSettings site = authority.site();
-    StaffPlan plan =
-        StaffPlan.of(
-            directory,
-            list,
+    StaffPlan.Terms terms =
+        new StaffPlan.Terms(
             kept,
             options.possibleNamesakes(list, directory),
+            options.confirmed(Order.newBuilder()),
             options.samePerson,
+            newLogins,
+            !options.withoutNumbers,
             // An invitation would let in someone whom the provider has since disabled.
-            site.getProvider() ? Optional.empty() : Optional.of(options.lifetime()));
+            site.getProvider() ? Optional.empty() : Optional.of(options.lifetime()),
+            authority.levels(false).active());
+    StaffPlan plan = StaffPlan.of(directory, list, terms);
     tellWhoStaysThoughGone(directory, list);
     InvitationOptions.tellOfUninvited(plan.uninvited(), this::tell);
     if (!plan.unnumbered().isEmpty()) {
@@ -81,32 +85,39 @@ final class SyncCommand extends AuthorityAction {
           "Not numbered, since their logins are known, and nothing shows that these staff numbers are not namesakes': %s. Make sure of each, and then sync once with --same-person."
               .formatted(Joiner.on(", ").join(plan.unnumbered())));
     }
-    plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
-    if (plan.steps().isEmpty()) {
-      if (apply) {
-        confirmEarlierRun(authority);
-      }
-      tell(
-          plan.uninvited().isEmpty() && plan.unnumbered().isEmpty()
-              ? "The directory already matches the list."
-              : "Otherwise the directory already matches the list.");
-      return Exit.DONE;
-    }
-    tell(totals(plan));
     if (!apply) {
-      plan.changedLogins(list).forEach(this::tell);
-      tell("Nothing was changed. Add --apply to make these changes.");
-      return Exit.DONE;
+      show(plan);
+      if (!plan.steps().isEmpty()) {
+        tell("Nothing was changed. Add --apply to make these changes.");
+      }
+      return conclude(plan);
     }
-    List<Order> orders =
-        plan.steps().stream().map(step -> options.confirmed(step.order().toBuilder())).toList();
-    if (!newLogins) {
-      plan.requireSameLogins(list);
+    JudgedOrders draft = authority.draft(plan.orders());
+    StaffPlan approved = plan.after(draft.rulings());
+    show(approved);
+    if (approved.steps().isEmpty()) {
+      confirmEarlierRun(authority);
+    } else {
+      requireConfirmed(approved);
+      boolean isWhole = approved.steps().size() == plan.steps().size();
+      carryOut(approved, isWhole ? draft : authority.draft(approved.orders()), site);
     }
-    requireConfirmed(plan);
-    JudgedOrders draft = authority.draft(orders);
-    list.requireApproved(orders, draft.rulings());
-    if (options.file == null && orders.stream().anyMatch(Order::hasInvitationMs)) {
+    return conclude(approved);
+  }
+
+  private void show(StaffPlan plan) {
+    plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
+    if (!plan.steps().isEmpty()) {
+      tell(totals(plan));
+    } else if (plan.uninvited().isEmpty() && plan.unnumbered().isEmpty() && plan.held().isEmpty()) {
+      tell("The directory already matches the list.");
+    } else {
+      tell("Otherwise the directory already matches the list.");
+    }
+  }
+
+  private void carryOut(StaffPlan plan, JudgedOrders draft, SiteSettings site) throws IOException {
+    if (options.file == null && plan.orders().stream().anyMatch(Order::hasInvitationMs)) {
       throw new CommandFailure("Nothing was changed. Say where the invitations go, with --out.");
     }
     int invited = options.apply(draft, site.getPage()).size();
@@ -115,7 +126,16 @@ final class SyncCommand extends AuthorityAction {
     }
     tell(
         invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
-    return Exit.DONE;
+  }
+
+  /** A nightly job must notice what is held, although the rest was carried out. */
+  private int conclude(StaffPlan plan) {
+    if (plan.held().isEmpty()) {
+      return Exit.DONE;
+    }
+    tell("Held, and left as they are: %d".formatted(plan.held().size()));
+    plan.held().forEach(it -> tell("  " + it));
+    return Exit.ERROR;
   }
 
   private void tellWhoStaysThoughGone(List<PersonRecord> directory, StaffList list) {
@@ -159,9 +179,11 @@ final class SyncCommand extends AuthorityAction {
   }
 
   private static String line(StaffPlan.Step step) {
-    String before = described(step.before().getName(), step.before().getDepartment());
-    String after = described(name(step), department(step));
-    return "%-8s %s  %s%s"
+    String before =
+        described(step.before().getName(), step.before().getTitle(), step.before().getDepartment());
+    String title = step.order().hasTitle() ? step.order().getTitle() : step.before().getTitle();
+    String after = described(name(step), title, department(step));
+    return "%-8s %s  %s%s%s"
         .formatted(
             step.changes().stream().map(SyncCommand::word).collect(Collectors.joining(", ")),
             step.order().getUser(),
@@ -169,6 +191,9 @@ final class SyncCommand extends AuthorityAction {
             step.changes().contains(Change.RENUMBERED)
                 ? ", staff number %s -> %s"
                     .formatted(step.before().getStaffNumber(), step.order().getStaffNumber())
+                : "",
+            step.changes().contains(Change.NEW_LOGIN)
+                ? ", login %s -> %s".formatted(Logins.of(step.before()), step.order().getLogin())
                 : "");
   }
 
@@ -176,6 +201,11 @@ final class SyncCommand extends AuthorityAction {
     return new JsonObject()
         .put("user", step.order().getUser())
         .put("changes", step.changes().stream().map(Wording::name).toList())
+        .put(
+            "login",
+            step.order().hasLogin()
+                ? step.order().getLogin()
+                : step.row().map(StaffList.Person::login).orElse(Logins.of(step.before())))
         .put("name", name(step))
         .put("department", department(step))
         .put("name_before", step.before().getName())
@@ -194,8 +224,10 @@ final class SyncCommand extends AuthorityAction {
         : step.before().getDepartment();
   }
 
-  private static String described(String name, String department) {
-    return department.isEmpty() ? name : name + " (" + department + ")";
+  private static String described(String name, String title, String department) {
+    String post =
+        Stream.of(title, department).filter(it -> !it.isEmpty()).collect(Collectors.joining(", "));
+    return post.isEmpty() ? name : name + " (" + post + ")";
   }
 
   private static String word(Change change) {

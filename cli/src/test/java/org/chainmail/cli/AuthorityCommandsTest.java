@@ -126,6 +126,8 @@ class AuthorityCommandsTest extends OperatorTest {
         new ArrayList<>(List.of("sync", list, "--keep", "lab-bot", "--without-numbers"));
     String before = operate(Exit.DONE, "list");
 
+    assertThat(operate(Exit.ERROR, sync)).contains("line 3: bob", "--renamed");
+    sync.add("--renamed");
     assertThat(operate(Exit.DONE, sync).lines())
         .containsExactly(
             "moves    ann  Dr ann -> Dr ann (ICU)",
@@ -134,7 +136,7 @@ class AuthorityCommandsTest extends OperatorTest {
             "leaves   cy  Dr cy",
             "leaves   di  Dr di");
     sync.add("--apply");
-    for (String needed : List.of("--leavers 2", "--renamed", "--out")) {
+    for (String needed : List.of("--leavers 2", "--out")) {
       assertThat(operate(Exit.ERROR, sync)).contains(needed);
       assertThat(operate(Exit.DONE, "list")).isEqualTo(before);
       sync.add(needed.replace(' ', '='));

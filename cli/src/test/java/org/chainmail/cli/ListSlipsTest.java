@@ -254,14 +254,13 @@ class ListSlipsTest extends OperatorTest {
   }
 
   @Test
-  void aNewLoginMakesNoLeaverUntilThatIsConfirmed() throws IOException {
+  void anOldLoginThatWasKeptBesideItsNewOneLeavesOnlyOnceThatIsConfirmed() throws IOException {
     apply(HEADINGS, "ada,Ada,1", "nhale,Nora Hale,002");
     String list = staffList(HEADINGS, "ada,Ada,1", "nbrook,Nora Brook,2");
 
-    assertThat(operate(Exit.ERROR, "sync", list, "--apply", "--out", path("out")))
-        .contains("line 3", "nhale", "nbrook", "--new-logins");
     operate(Exit.DONE, "sync", list, "--apply", "--out", path("out"), "--keep", "nhale");
-    assertThat(operate(Exit.ERROR, "sync", list, "--apply")).contains("--new-logins");
+    assertThat(operate(Exit.ERROR, "sync", list, "--apply"))
+        .contains("line 3", "nhale", "nbrook", "--new-logins");
 
     assertThat(operate(Exit.DONE, "sync", list, "--apply", "--new-logins"))
         .startsWith("leaves   nhale");

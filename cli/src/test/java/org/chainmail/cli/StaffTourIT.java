@@ -81,6 +81,12 @@ class StaffTourIT {
         "leaves: 1");
     tour.run("authority list \"ada stone\"", "ada");
     tour.run("authority invite cleo --returning");
+    tour.run("authority suspend ben", "ben is suspended");
+    tour.run("authority suspend", "Ben Ray");
+    tour.run("authority suspend ben --undo");
+    assertThat(tour.run("authority suspend --held")).doesNotContain("ben");
+    tour.run("authority suspend --confirm 0", "Shut out: 0");
+    tour.run("authority suspend --reject 0", "Left as they are: 0");
   }
 
   private void listRoles() throws IOException {

@@ -47,8 +47,8 @@ public final class Colleagues {
   }
 
   /**
-   * The best matches for words of a login, name or department, in any order. Leavers and this
-   * device's own user are never found.
+   * The best matches for words of a login, name, job title or department, in any order. Leavers and
+   * this device's own user are never found.
    */
   public CompletableFuture<List<Person>> search(String text, int limit, Collection<UserId> except) {
     List<UserId> others = List.copyOf(except);

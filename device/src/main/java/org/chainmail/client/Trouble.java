@@ -9,6 +9,10 @@ public enum Trouble {
   REVOKED(
       "This device has been revoked, and can neither send nor receive. Ask for a new invitation,"
           + " and enrol again."),
+  /** By the word of a relay node. The device keeps dialling, and carries on once it is undone. */
+  SUSPENDED(
+      "Your account is suspended, so this device can neither send nor receive. Ask IT."
+          + " What you have written is kept."),
   /** By the authority's signature. A later release carries on from the same store. */
   OUTDATED(
       "This version of Chainmail is too old for the hospital, and can neither send nor receive."

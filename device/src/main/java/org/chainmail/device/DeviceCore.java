@@ -35,6 +35,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.link.Connector;
 import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.FileDigests;
 import org.chainmail.device.sending.Founding;
@@ -200,8 +201,9 @@ public final class DeviceCore {
     if (parts.levels.isOutdated()) {
       return Optional.of(Trouble.OUTDATED);
     }
-    return connectionProblem()
-        .map(_ -> parts.relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
+    Connector<?> relay = parts.relay.connector();
+    Trouble passing = relay.isUserSuspended() ? Trouble.SUSPENDED : Trouble.NO_CONNECTION;
+    return connectionProblem().map(_ -> relay.isRevoked() ? Trouble.REVOKED : passing);
   }
 
   /** The hospital's feature level, as far as the device has heard. */

@@ -63,7 +63,11 @@ record People(DeviceCore device) {
 
   static Shown.Person view(Person person) {
     return new Shown.Person(
-        person.user().name(), person.label(), person.department(), Shown.word(person.reach()));
+        person.user().name(),
+        person.label(),
+        person.title(),
+        person.department(),
+        Shown.word(person.reach()));
   }
 
   static Shown.Absence view(Absence absence) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * them has been through {@link Legible}.
  */
 final class Shown {
-  record Person(String user, String name, String department, String reach) {}
+  record Person(String user, String name, String title, String department, String reach) {}
 
   record Member(Person person, boolean admin, boolean unconfirmed, boolean keeper) {}
 

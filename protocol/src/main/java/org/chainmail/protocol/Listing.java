@@ -5,10 +5,17 @@ import java.util.List;
 /**
  * The authority's word on who a user is today. A certificate keeps the name that it was made with.
  *
+ * @param title of their job. Empty for a service, and below level 4
  * @param serial larger in each later listing of the user
  */
 public record Listing(
-    UserId user, String name, String department, Standing standing, long serial, byte[] signature) {
+    UserId user,
+    String name,
+    String title,
+    String department,
+    Standing standing,
+    long serial,
+    byte[] signature) {
 
   /** Encoded by position. */
   public enum Standing {
@@ -25,19 +32,33 @@ public record Listing(
       Standing standing,
       long serial,
       SigningKey authority) {
-    Hash digest = new Listing(user, name, department, standing, serial, new byte[0]).digest();
-    return new Listing(
-        user, name, department, standing, serial, authority.sign(Purpose.LISTING, digest));
+    return new Listing(user, name, "", department, standing, serial, new byte[0])
+        .signedBy(authority);
+  }
+
+  public Listing signedBy(SigningKey authority) {
+    byte[] signed = authority.sign(Purpose.LISTING, digest());
+    return new Listing(user, name, title, department, standing, serial, signed);
   }
 
   public static Listing decode(byte[] bytes) {
-    return Decoder.whole(bytes, "listing", Listing::read);
+    return Decoder.whole(
+        bytes,
+        "listing",
+        in -> {
+          Listing it = read(in);
+          String title = in.hasMore() ? in.name() : "";
+          return new Listing(
+              it.user, it.name, title, it.department, it.standing, it.serial, it.signature);
+        });
   }
 
+  /** One among others, which is a service's, and so has no title. */
   public static Listing read(Decoder in) {
     return new Listing(
         UserId.read(in),
         in.name(),
+        "",
         in.name(),
         in.choice(List.of(Standing.values())),
         in.u64(),
@@ -60,7 +81,7 @@ public record Listing(
   }
 
   public byte[] encode() {
-    return claims().raw(signature).toBytes();
+    return titled(claims().raw(signature));
   }
 
   public boolean isAuthentic(Trust trust) {
@@ -68,7 +89,11 @@ public record Listing(
   }
 
   private Hash digest() {
-    return Purpose.LISTING.hash(claims().toBytes());
+    return Purpose.LISTING.hash(titled(claims()));
+  }
+
+  private byte[] titled(Encoder out) {
+    return (title.isEmpty() ? out : out.name(title)).toBytes();
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -69,7 +69,7 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
     return certificate.d();
   }
 
-  private static Hash id(Purpose kind, UserId subject, long serial) {
+  static Hash id(Purpose kind, UserId subject, long serial) {
     Hash name = kind.hash(new Encoder().name(subject.name()).toBytes());
     return new Hash(name.a(), name.b(), name.c(), serial);
   }

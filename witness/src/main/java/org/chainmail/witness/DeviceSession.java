@@ -376,6 +376,8 @@ final class DeviceSession implements FrameHandler {
     postsThisRound = 0;
     if (rounds.directory().isRevoked(device.id()) || rounds.directory().isStrayOfALeaver(device)) {
       close(Disconnect.Reason.REVOKED, "this device is revoked");
+    } else if (rounds.directory().isSuspended(device)) {
+      close(Disconnect.Reason.SUSPENDED, Disconnect.suspended().detail());
     } else if (started) {
       sendBulletin();
     }

@@ -187,6 +187,9 @@ public final class WitnessService implements Gate, AutoCloseable {
     if (directory.isRevoked(peer.id()) || directory.isStrayOfALeaver(peer)) {
       throw new Disconnect(Disconnect.Reason.REVOKED, "this certificate is revoked");
     }
+    if (directory.isSuspended(peer)) {
+      throw Disconnect.suspended();
+    }
     return switch (peer.role()) {
       case DEVICE -> rounds.admit(connection, peer);
       case WITNESS ->

@@ -26,6 +26,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Ring;
 import org.chainmail.wire.authority.Rung;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.waking.Phones;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,6 +165,11 @@ public final class Ringer implements AutoCloseable {
     return Duration.ZERO;
   }
 
+  private boolean isOfSomeoneSuspended(Hash device) {
+    DirectoryState directory = setup.directory();
+    return directory.phones().userOf(device).filter(directory::isSuspended).isPresent();
+  }
+
   private void line(Hash device, int number) {
     Optional<PushSubscription> subscription =
         subscriptions
@@ -172,6 +178,7 @@ public final class Ringer implements AutoCloseable {
                 it ->
                     !ended.contains(it)
                         && !setup.directory().isRevoked(device)
+                        && !isOfSomeoneSuspended(device)
                         && it.getEveryMessage());
     Optional<String> service =
         subscription.flatMap(it -> setup.services().matching(it.getEndpoint()));

@@ -245,7 +245,7 @@ public final class Waker implements AutoCloseable {
       if (directory
           .staff()
           .find(user.name())
-          .filter(it -> !it.left() && !it.isService())
+          .filter(it -> !it.left() && !it.isService() && !directory.isSuspended(user))
           .isPresent()) {
         gateway.orElseThrow().page(caller, user, id, taken -> onPaged(user, id, taken));
       } else {
@@ -278,6 +278,7 @@ public final class Waker implements AutoCloseable {
 
   private List<Recipient> devicesOf(List<UserId> users) {
     return users.stream()
+        .filter(user -> !directory.isSuspended(user))
         .flatMap(user -> directory.devices(user).stream())
         .map(Recipient::of)
         .toList();

@@ -189,7 +189,21 @@ public final class Timekeeper {
                 .filter(duty -> !duty.hasEnded())
                 .flatMap(duty -> dueFor(duty, table, nowMillis))
                 .ifPresent(due::add));
+    directory.decrees().duties().forEach(duty -> toBackup(duty, nowMillis).ifPresent(due::add));
     return due;
+  }
+
+  /** Where no times apply, a holder who is suspended gives way to the backup. */
+  private Optional<Handover.Request> toBackup(Duty duty, long nowMillis) {
+    Timetable table = byRole.getOrDefault(duty.role(), Timetable.getDefaultInstance());
+    return duty.holder()
+        .filter(it -> directory.isSuspended(it) && spellAt(table, nowMillis).isEmpty())
+        .flatMap(_ -> duty.backup())
+        .filter(backup -> canHold(backup.name(), duty))
+        .map(
+            backup ->
+                Handover.Request.sign(
+                    duty.role(), duty.head(), backup, Optional.empty(), signerFor(duty.role())));
   }
 
   /** By role. Where no times apply, a holder or backup who has no device loses that place. */
@@ -200,6 +214,7 @@ public final class Timekeeper {
       Predicate<UserId> cannotHold = user -> !canHold(user.name(), duty);
       if (Stream.concat(duty.holder().stream(), duty.backup().stream()).anyMatch(cannotHold)
           && spellAt(table, nowMillis).isEmpty()
+          && toBackup(duty, nowMillis).isEmpty()
           && directory.stands(duty.rota())) {
         duty.lapseOf(user -> duty.lists(user) && (!duty.stillCounts(user) || cannotHold.test(user)))
             .ifPresent(lapse -> due.put(duty.role(), lapse));
@@ -257,6 +272,7 @@ public final class Timekeeper {
         .staff()
         .find(login)
         .filter(it -> !it.devices().isEmpty() && duty.lists(it.user()))
+        .filter(it -> !directory.isSuspended(it.user()))
         .isPresent();
   }
 

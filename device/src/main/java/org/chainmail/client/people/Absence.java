@@ -29,6 +29,7 @@ public record Absence(
             switch (named.reach()) {
               case DEVICE -> "is off duty too";
               case NO_DEVICE -> "has no device";
+              case SUSPENDED -> "is suspended";
               case LEFT -> "has left";
             });
   }

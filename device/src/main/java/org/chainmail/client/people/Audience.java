@@ -77,8 +77,7 @@ public record Audience(
         able.stream().noneMatch(conversation::isAdmin)
             // An heir takes over from admins who have left, but not from one who lacks a device.
             && absent.stream()
-                .anyMatch(
-                    it -> it.reach() == Person.Reach.NO_DEVICE && conversation.isAdmin(it.user()))
+                .anyMatch(it -> it.reach() != Person.Reach.LEFT && conversation.isAdmin(it.user()))
             && conversation.partner().isEmpty(),
         conversation.rivals());
   }
@@ -103,6 +102,9 @@ public record Audience(
         .ifPresent(
             names ->
                 sentences.add(names + " no device, and will get nothing before enrolling one."));
+    named(absent(Person.Reach.SUSPENDED))
+        .ifPresent(
+            names -> sentences.add(names + " been suspended, and will get nothing meanwhile."));
     named(unconfirmed)
         .ifPresent(
             names ->

@@ -9,19 +9,23 @@ import org.chainmail.protocol.UserId;
  * A user as colleagues know them. Show {@link #label}, since two people may have one name.
  *
  * @param name the login, until the name is known
+ * @param title of their job. It is not stored, so it is empty until they are next looked up
  */
 public record Person(
-    UserId user, String name, String department, boolean hasNamesake, Reach reach) {
+    UserId user, String name, String title, String department, boolean hasNamesake, Reach reach) {
 
   public enum Reach {
     DEVICE,
     /** They can read what was sent to them once they enrol one, if they ever do. */
     NO_DEVICE,
+    /** They get nothing for now, and all that they missed if that is undone. */
+    SUSPENDED,
     LEFT
   }
 
   public Person {
     name = Legible.line(name).isEmpty() ? user.name() : Legible.line(name);
+    title = Legible.line(title);
     department = Legible.line(department);
   }
 
@@ -31,6 +35,7 @@ public record Person(
         switch (reach) {
           case DEVICE -> "";
           case NO_DEVICE -> "no device";
+          case SUSPENDED -> "suspended";
           case LEFT -> "has left";
         });
   }

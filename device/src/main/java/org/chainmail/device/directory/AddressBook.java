@@ -44,7 +44,7 @@ public final class AddressBook {
       return distinct.computeIfAbsent(user, _ -> distinguished(entry.person));
     }
     Person person =
-        entry == null ? new Person(user, "", "", false, Person.Reach.DEVICE) : entry.person;
+        entry == null ? new Person(user, "", "", "", false, Person.Reach.DEVICE) : entry.person;
     return distinguished(named(person, fallbackName, person.hasNamesake()));
   }
 
@@ -57,7 +57,8 @@ public final class AddressBook {
   }
 
   private static Person named(Person person, String name, boolean hasNamesake) {
-    return new Person(person.user(), name, person.department(), hasNamesake, person.reach());
+    return new Person(
+        person.user(), name, person.title(), person.department(), hasNamesake, person.reach());
   }
 
   public synchronized boolean isAnyDue(Collection<UserId> users, long nowMillis) {
@@ -88,7 +89,7 @@ public final class AddressBook {
   /** Whether that changed anything. An older listing than one already seen changes no name. */
   public synchronized boolean learn(Known news, long nowMillis) {
     Person person = news.person;
-    if (person.reach() == Person.Reach.NO_DEVICE) {
+    if (person.reach() == Person.Reach.NO_DEVICE || person.reach() == Person.Reach.SUSPENDED) {
       dueAtMillis.put(person.user(), nowMillis + FRESH_WITHOUT_DEVICE_MILLIS);
     }
     Known before = known.get(person.user());
@@ -111,7 +112,8 @@ public final class AddressBook {
     Person old = before.person;
     return put(
         new Known(
-            new Person(old.user(), old.name(), old.department(), old.hasNamesake(), reach),
+            new Person(
+                old.user(), old.name(), old.title(), old.department(), old.hasNamesake(), reach),
             before.serial));
   }
 
@@ -146,7 +148,7 @@ public final class AddressBook {
   static Known read(Decoder in) {
     return new Known(
         new Person(
-            UserId.read(in), in.name(), in.name(), in.bool(), Person.Reach.valueOf(in.name())),
+            UserId.read(in), in.name(), "", in.name(), in.bool(), Person.Reach.valueOf(in.name())),
         in.u64());
   }
 }

@@ -263,7 +263,7 @@ public final class DirectoryLookups {
               ? Person.Reach.DEVICE
               : listing.map(Listing::left).orElse(card.getLeft())
                   ? Person.Reach.LEFT
-                  : Person.Reach.NO_DEVICE;
+                  : card.getSuspended() ? Person.Reach.SUSPENDED : Person.Reach.NO_DEVICE;
       Person person =
           new Person(
               new UserId(card.getUser()),
@@ -271,6 +271,7 @@ public final class DirectoryLookups {
                   .map(Listing::name)
                   .or(() -> device.map(it -> it.claims().displayName()))
                   .orElse(""),
+              listing.map(Listing::title).orElse(""),
               listing.map(Listing::department).orElse(""),
               card.getHasNamesake(),
               reach);

@@ -14,6 +14,7 @@ import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,7 @@ public final class Connector<F> implements ServerLink.Holder<F> {
   private long restUntilMillis;
   private volatile @Nullable String problem = "not connected yet";
   private volatile boolean revoked;
+  private volatile boolean userSuspended;
 
   public Connector(ServerRole server, Host host, Steps steps, Owner<F> owner) {
     this.server = server;
@@ -149,6 +151,11 @@ public final class Connector<F> implements ServerLink.Holder<F> {
   /** Whether a server has said so since the last connection. Thread-safe. */
   public boolean isRevoked() {
     return revoked;
+  }
+
+  /** Likewise. */
+  public boolean isUserSuspended() {
+    return userSuspended;
   }
 
   public boolean isOnline() {
@@ -373,12 +380,14 @@ public final class Connector<F> implements ServerLink.Holder<F> {
     refusedRounds.reset();
     problem = null;
     revoked = false;
+    userSuspended = false;
     return before;
   }
 
   @Override
   public void onClosed(ServerLink<F> link, String why, boolean saysRevoked) {
     revoked |= saysRevoked;
+    userSuspended |= Disconnect.tellsOfSuspension(why);
     dialling.remove(link);
     failures++;
     if (link.equals(active)) {

@@ -13,6 +13,8 @@ public final class Disconnect extends IOException {
   /** All that a WebSocket close frame can hold. */
   private static final int DETAIL_BYTES = 123;
 
+  private static final String SUSPENSION = "this account is suspended";
+
   private static final CharMatcher UNPRINTABLE = CharMatcher.inRange(' ', '~').negate();
 
   /** Each has a WebSocket close code. */
@@ -38,7 +40,9 @@ public final class Disconnect extends IOException {
     /** A sign-in at a shared PC has run out. */
     EXPIRED(4008),
     /** The program does not support the hospital's feature level. */
-    OUTDATED(4009);
+    OUTDATED(4009),
+    /** Its user is shut out until that is undone. */
+    SUSPENDED(4010);
 
     private final int code;
 
@@ -69,6 +73,15 @@ public final class Disconnect extends IOException {
         "UPDATE CHAINMAIL on this device: the hospital now needs feature "
             + active
             + ". Your messages are kept");
+  }
+
+  public static Disconnect suspended() {
+    return new Disconnect(Reason.SUSPENDED, SUSPENSION);
+  }
+
+  /** For a device, whose host gives it only the words with which a connection ended. */
+  public static boolean tellsOfSuspension(String why) {
+    return why.endsWith(SUSPENSION);
   }
 
   public Reason reason() {

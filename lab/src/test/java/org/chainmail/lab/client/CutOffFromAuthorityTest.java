@@ -19,6 +19,7 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -27,7 +28,7 @@ class CutOffFromAuthorityTest {
   @RegisterExtension final Hospital hospital = new Hospital(CutOffFromAuthorityTest.class);
 
   @Test
-  void aNodeLearnsOfARevocationFromTheOthersAndTellsItsDevices() throws IOException {
+  void aNodeLearnsOfASuspensionAndARevocationFromTheOthersAndTellsItsDevices() throws IOException {
     LocalCluster cluster = hospital.cluster();
     Server node = cluster.nodes().getLast();
     Device doctor = servedOnlyBy(node, "doctor");
@@ -40,6 +41,12 @@ class CutOffFromAuthorityTest {
         Files.readString(node.config()).replace(authority, "127.0.0.1:" + Ports.free()));
     cluster.start(List.of(node));
     saved(ward.send("before"));
+
+    Suspend.Builder suspension = Suspend.newBuilder().addUsers(stolen.user().name());
+    hospital.order(it -> it.suspend(suspension));
+    eventually(() -> stolen.trouble().equals(Optional.of(Trouble.SUSPENDED)));
+    hospital.order(it -> it.suspend(suspension.setUndo(true)));
+    eventually(stolen::isOnline);
 
     Hash phone = stolen.certificate().id();
     hospital.order(it -> it.revoke(stolen.user(), phone));

@@ -156,6 +156,9 @@ public final class Gateway implements Gate {
       case DEVICE -> {
         requireRoomFor(peer);
         requireListed(peer);
+        if (revocations.isSuspended(peer)) {
+          throw Disconnect.suspended();
+        }
       }
       case OPERATOR -> {}
       case RELAY, WITNESS ->
@@ -360,6 +363,7 @@ public final class Gateway implements Gate {
   /** Cuts off whoever the directory now lists as revoked, and tells the rest that it has grown. */
   public void onRevocation() {
     closeWhere(peer -> isShutOut(peer) || mirror.directory().isStrayOfALeaver(peer), revoked());
+    closeWhere(revocations::isSuspended, Disconnect.suspended());
     revocations.head().filter(head -> head.size() > revocationsTold).ifPresent(this::tell);
   }
 

@@ -6,12 +6,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Suspension;
 import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.RevocationsWanted;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.directory.Suspensions;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 
@@ -22,7 +27,11 @@ import org.chainmail.wire.relay.Lookup;
 final class OverheardRevocations {
   /** {@code items} follow the list that {@code after} describes. */
   private record Tail(
-      RevocationHead after, List<ByteString> items, Set<Hash> revoked, RevocationHead head) {}
+      RevocationHead after,
+      List<ByteString> items,
+      Set<Hash> revoked,
+      Suspensions suspensions,
+      RevocationHead head) {}
 
   private final DirectoryState own;
   private final Trust trust;
@@ -37,6 +46,12 @@ final class OverheardRevocations {
   boolean isRevoked(Hash certificate) {
     return own.isRevoked(certificate)
         || ahead().filter(more -> more.revoked.contains(certificate)).isPresent();
+  }
+
+  boolean isSuspended(Certificate peer) {
+    UserId user = peer.subject();
+    Suspension overheard = ahead().map(more -> more.suspensions.of(user)).orElse(Suspension.NEVER);
+    return peer.role() == Role.DEVICE && own.suspensionOf(user).orLater(overheard).isInForce();
   }
 
   Optional<RevocationHead> head() {
@@ -84,7 +99,14 @@ final class OverheardRevocations {
     Set<Hash> certificates =
         items.stream().map(Revocation::certificate).collect(Collectors.toSet());
 
-    tail = Optional.of(new Tail(after, answer.getRevocationsList(), certificates, head));
+    tail =
+        Optional.of(
+            new Tail(
+                after,
+                answer.getRevocationsList(),
+                certificates,
+                Suspensions.in(items.stream()),
+                head));
     return true;
   }
 

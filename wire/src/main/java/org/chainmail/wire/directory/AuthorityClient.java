@@ -53,10 +53,12 @@ import org.chainmail.wire.authority.OperatorActs;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Orders;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Provided;
 import org.chainmail.wire.authority.RaiseLevel;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.authority.Timetable;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.TlsCredentials;
@@ -83,7 +85,8 @@ public final class AuthorityClient implements AutoCloseable {
           KindCase.LIST_ROLES,
           KindCase.ANNOUNCE_RESTORE,
           KindCase.RAISE_LEVEL,
-          KindCase.CONFIRM_ADMIN);
+          KindCase.CONFIRM_ADMIN,
+          KindCase.SUSPEND);
 
   /** With room for the rest of its frame. */
   private static final int MOST_ROLES_BYTES = Limits.FRAME_BYTES - 1024;
@@ -222,7 +225,12 @@ public final class AuthorityClient implements AutoCloseable {
   }
 
   public Optional<PersonRecord> person(UserId user) throws IOException {
-    return people(AuthorityRequest.newBuilder().setPerson(user.name())).stream().findFirst();
+    return called(user.name());
+  }
+
+  /** By their user, or by the login that they have now. */
+  public Optional<PersonRecord> called(String login) throws IOException {
+    return people(AuthorityRequest.newBuilder().setPerson(login)).stream().findFirst();
   }
 
   /** Everyone who has ever been listed or enrolled, by login. */
@@ -334,6 +342,16 @@ public final class AuthorityClient implements AutoCloseable {
                 ConfirmAdmin.newBuilder()
                     .setConversation(conversation.toString())
                     .setUser(admin.name())));
+  }
+
+  /** Gives those whom it changed. */
+  public List<PersonRecord> suspend(Suspend.Builder order) throws IOException {
+    return ask(AuthorityRequest.newBuilder().setSuspend(order)).getPeople().getPeopleList();
+  }
+
+  /** For the requests that are about the identity system's people and groups. */
+  public Provided provided(AuthorityRequest.Builder request) throws IOException {
+    return ask(request).getProvided();
   }
 
   public void cancelInvitations(UserId user) throws IOException {

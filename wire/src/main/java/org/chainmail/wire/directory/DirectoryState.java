@@ -31,6 +31,7 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Suspension;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -54,6 +55,7 @@ public final class DirectoryState {
 
   private volatile Staff staff = new Staff();
   private volatile Decrees decrees = new Decrees();
+  private volatile Suspensions suspensions = new Suspensions();
   private volatile Map<UserId, Long> departures = new ConcurrentHashMap<>();
   private volatile Map<UserId, Long> supersessions = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
@@ -117,6 +119,20 @@ public final class DirectoryState {
   /** Whether the user is a leaver now. */
   public boolean hasLeft(UserId user) {
     return staff.find(user.name()).filter(Staff.Member::left).isPresent();
+  }
+
+  public Suspension suspensionOf(UserId user) {
+    return suspensions.of(user);
+  }
+
+  /** A leaver's last suspension stays on record, but they are more than suspended. */
+  public boolean isSuspended(UserId user) {
+    return suspensions.of(user).isInForce() && !hasLeft(user);
+  }
+
+  /** A server or an operator is not, even one that has a suspended person's name. */
+  public boolean isSuspended(Certificate peer) {
+    return peer.role() == Role.DEVICE && isSuspended(peer.subject());
   }
 
   /** Whether a certificate is here, unrevoked, and no leaver's device. */
@@ -367,6 +383,9 @@ public final class DirectoryState {
     Directory.Builder found = Directory.newBuilder();
     if (detail == Lookup.Detail.SPARE_KEYS) {
       spareKeys(member.user()).forEach(it -> found.addCertificates(Protos.bytes(it.encode())));
+    } else if (detail != Lookup.Detail.DEVICES && isSuspended(member.user())) {
+      // Their devices still get keys, so that they have missed nothing if it is undone.
+      found.addCards(staff.card(member).toBuilder().setSuspended(true));
     } else if (member.devices().isEmpty()) {
       found.addCards(staff.card(member));
     } else if (detail == Lookup.Detail.CARDS) {
@@ -445,6 +464,7 @@ public final class DirectoryState {
 
   /** Shuts a certificate out before its revocation has a place in the list. False if it was. */
   boolean bar(Revocation revocation) {
+    suspensions.take(revocation);
     return revoked.putIfAbsent(revocation.certificate(), revocation.encode()) == null;
   }
 
@@ -462,6 +482,7 @@ public final class DirectoryState {
     other.level.signed().ifPresent(level::learn);
     retiredIds = other.retiredIds;
     revoked.putAll(other.revoked);
+    suspensions = Suspensions.in(revoked.values().stream().map(Revocation::decode));
     handedBack.addAll(other.handedBack);
     other.decrees.onNews(decrees.listener());
     phones = other.phones;
@@ -543,6 +564,7 @@ public final class DirectoryState {
   private synchronized void revoke(Revocation revocation) {
     revocations.add(revocation.encode());
     level.learn(revocation);
+    suspensions.take(revocation);
     archives.onItem(revocation, revocations);
     if (revocation.isDeparture()) {
       departures.merge(revocation.subject(), revocation.serial(), Math::max);

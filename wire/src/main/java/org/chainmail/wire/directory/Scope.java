@@ -21,6 +21,8 @@ public enum Scope {
   HELP_DESK,
   ROTAS,
   RECORDS,
+  /** What an identity system may do over SCIM. It makes no invitation. */
+  PROVISIONING,
   CLUSTER,
   /** Reading, which every operator may do. */
   AUDIT,

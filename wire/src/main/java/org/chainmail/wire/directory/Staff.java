@@ -44,6 +44,7 @@ public final class Staff {
   public record Member(
       UserId user,
       String name,
+      String title,
       String department,
       boolean left,
       boolean isService,
@@ -61,7 +62,7 @@ public final class Staff {
     }
 
     Member withDevices(ImmutableList<ByteString> others) {
-      return new Member(user, name, department, left, isService, others, listing);
+      return new Member(user, name, title, department, left, isService, others, listing);
     }
   }
 
@@ -148,7 +149,16 @@ public final class Staff {
         ImmutableList.<ByteString>builder().addAll(known.devices).add(encoded).build();
     // Before there were listings, a new device was all that showed a return.
     boolean left = known.left && !known.listing.isEmpty();
-    put(new Member(user, name, known.department, left, known.isService, devices, known.listing));
+    put(
+        new Member(
+            user,
+            name,
+            known.title,
+            known.department,
+            left,
+            known.isService,
+            devices,
+            known.listing));
   }
 
   void list(ByteString encoded) {
@@ -158,6 +168,7 @@ public final class Staff {
         new Member(
             known.user,
             listing.name(),
+            listing.title(),
             listing.department(),
             listing.left(),
             listing.left() ? known.isService : listing.isService(),
@@ -176,7 +187,16 @@ public final class Staff {
   /** For a directory from before listings. */
   void markLeft(UserId user) {
     Member known = find(user.name()).orElse(stranger(user));
-    put(new Member(user, known.name, known.department, true, false, known.devices, known.listing));
+    put(
+        new Member(
+            user,
+            known.name,
+            known.title,
+            known.department,
+            true,
+            false,
+            known.devices,
+            known.listing));
   }
 
   /** Whether it was one of the user's devices. */
@@ -195,12 +215,14 @@ public final class Staff {
   }
 
   private static Member stranger(UserId user) {
-    return new Member(user, user.name(), "", false, false, ImmutableList.of(), ByteString.EMPTY);
+    return new Member(
+        user, user.name(), "", "", false, false, ImmutableList.of(), ByteString.EMPTY);
   }
 
   private void put(Member member) {
     String login = member.user.name();
-    String text = Folding.fold(String.join(" ", "", login, member.name, member.department));
+    String text =
+        Folding.fold(String.join(" ", "", login, member.name, member.title, member.department));
     Indexed indexed = new Indexed(member, Names.key(member.name), text);
     nameKeys.add(indexed.nameKey);
     Indexed before = byLogin.put(login, indexed);

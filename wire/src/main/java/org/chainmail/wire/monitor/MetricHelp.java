@@ -18,6 +18,9 @@ final class MetricHelp implements MeterFilter {
               "authority.hosts.missing",
               "Hosts of the authority that are down or behind, as this one sees it"),
           entry("connections", "Devices' connections that this node serves"),
+          entry(
+              "disablings.held",
+              "People whom the identity system has disabled, who wait for an operator"),
           entry("conversations.frozen", "Conversations frozen by a receipt for a missing entry"),
           entry(
               "devices.switched", "Devices that chose to use their spare connection to this node"),

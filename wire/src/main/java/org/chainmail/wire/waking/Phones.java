@@ -34,6 +34,10 @@ public final class Phones {
     return Optional.ofNullable(byTag.get(tag)).map(Phone::device);
   }
 
+  public Optional<UserId> userOf(Hash device) {
+    return Optional.ofNullable(byTag.get(tagOf(device))).map(Phone::user);
+  }
+
   public void apply(KeptSubscription subscription) {
     Hash device = Protos.hash(subscription.getDevice());
     if (subscription.getUser().isEmpty()) {

@@ -1,11 +1,16 @@
-package org.chainmail.authority;
+package org.chainmail.authority.staff;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.StaffNumber;
 
 /** The staff number that each login is bound to, which tells namesakes apart. Thread-safe. */
 public final class StaffNumbers {
@@ -16,7 +21,7 @@ public final class StaffNumbers {
 
   private final Map<String, String> byLogin = new ConcurrentHashMap<>();
 
-  StaffNumbers() {}
+  private final SetMultimap<String, String> holders = HashMultimap.create();
 
   /** Whether it is what people write for those who have no number, such as "N/A" or "0". */
   public static boolean isPlaceholder(String cell) {
@@ -31,21 +36,34 @@ public final class StaffNumbers {
         .map(it -> it.substring(1) + "8");
   }
 
+  /** {@code isHeld} says whether anyone has another number. */
+  public static boolean isReal(String number, Predicate<String> isHeld) {
+    return !isPlaceholder(number) && beforeNines(number).filter(isHeld.negate()).isEmpty();
+  }
+
   public static boolean same(String one, String other) {
     return key(one).equals(key(other));
   }
 
   /** A spreadsheet drops a number's leading zeros. */
-  static String key(String number) {
+  public static String key(String number) {
     return Ascii.toLowerCase(number.replaceFirst("^0+(?=.)", ""));
   }
 
   /** Empty if it is bound to none. */
-  String of(String login) {
+  public String of(String login) {
     return byLogin.getOrDefault(login, "");
   }
 
-  void apply(DirectoryChange change) {
-    change.getStaffNumbersList().forEach(it -> byLogin.put(it.getUser(), it.getNumber()));
+  public synchronized List<String> holdersOf(String number) {
+    return List.copyOf(holders.get(key(number)));
+  }
+
+  public synchronized void apply(DirectoryChange change) {
+    for (StaffNumber bound : change.getStaffNumbersList()) {
+      holders.remove(key(of(bound.getUser())), bound.getUser());
+      holders.put(key(bound.getNumber()), bound.getUser());
+      byLogin.put(bound.getUser(), bound.getNumber());
+    }
   }
 }

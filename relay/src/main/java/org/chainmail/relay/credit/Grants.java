@@ -1,11 +1,8 @@
 package org.chainmail.relay.credit;
 
-import com.google.common.collect.Maps;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Traffic;
 
@@ -17,7 +14,7 @@ public final class Grants {
   /** A fifth of a second's sends on a slow leader, and enough to fill a path between continents. */
   private static final int BUDGET = 1800;
 
-  /** Less, since the credit for other requests comes back only after a commit. */
+  /** Less, since these can wait, and a crowd's would delay each other. */
   private static final int OTHERS_BUDGET = 720;
 
   /** A loop that runs low on one kind counts as so many of the next. */
@@ -26,45 +23,41 @@ public final class Grants {
   /** Nobody starves. */
   private static final int LEAST = 8;
 
-  private static final long WANTING_NANOS = 1_000_000_000;
+  /** A loop with a backlog probes more often. One whose burst has ended must soon stop counting. */
+  private static final long WANTING_NANOS = 200_000_000;
 
   private static final List<Traffic> BY_PRECEDENCE =
       List.of(Traffic.APPENDS, Traffic.OTHER_REQUESTS, Traffic.SYNCS, Traffic.FILES);
 
-  private record Loop(String gateway, int number) {}
+  private record Account(String gateway, int loop, int rank) {}
 
-  /** When each last ran low, oldest first. */
-  private final Map<Traffic, SequencedMap<Loop, Long>> wanting =
-      Maps.toMap(BY_PRECEDENCE, _ -> new LinkedHashMap<>());
+  private final Map<Account, Long> ranLowNanos = new HashMap<>();
 
   public synchronized void onProbe(String gateway, Probe probe, long nowNanos) {
-    SequencedMap<Loop, Long> loops = wantingOf(probe.getTraffic());
-    Loop loop = new Loop(gateway, probe.getLoop());
+    Account account = new Account(gateway, probe.getLoop(), rankOf(probe));
     if (probe.getRunsLow()) {
-      loops.putLast(loop, nowNanos);
+      ranLowNanos.put(account, nowNanos);
     } else {
-      loops.remove(loop);
+      ranLowNanos.remove(account);
     }
   }
 
-  /** The limit that the echo of this probe is to carry. */
-  public synchronized int grantFor(Probe probe, long nowNanos) {
+  /** The limit for the echo of a probe that came at that time. */
+  public synchronized int grantFor(Probe probe, long cameNanos) {
     if (!probe.getRunsLow()) {
       return Credit.USUAL;
     }
+    int rank = rankOf(probe);
     int rivals = 0;
-    for (Traffic kind : BY_PRECEDENCE.subList(0, BY_PRECEDENCE.indexOf(probe.getTraffic()) + 1)) {
-      SequencedMap<Loop, Long> loops = wantingOf(kind);
-      while (!loops.isEmpty() && nowNanos - loops.firstEntry().getValue() > WANTING_NANOS) {
-        loops.pollFirstEntry();
+    for (Map.Entry<Account, Long> each : ranLowNanos.entrySet()) {
+      if (each.getKey().rank <= rank && cameNanos - each.getValue() < WANTING_NANOS) {
+        rivals += Math.powExact(PRECEDENCE, rank - each.getKey().rank);
       }
-      rivals = PRECEDENCE * rivals + loops.size();
     }
-    int budget = probe.getTraffic() == Traffic.APPENDS ? BUDGET : OTHERS_BUDGET;
-    return Math.max(LEAST, budget / Math.max(1, rivals));
+    return Math.max(LEAST, (rank == 0 ? BUDGET : OTHERS_BUDGET) / Math.max(1, rivals));
   }
 
-  private SequencedMap<Loop, Long> wantingOf(Traffic kind) {
-    return Objects.requireNonNull(wanting.get(kind));
+  private static int rankOf(Probe probe) {
+    return BY_PRECEDENCE.indexOf(probe.getTraffic());
   }
 }

@@ -11,8 +11,8 @@ import org.chainmail.protocol.UserId;
 final class DigestLearner {
   static final Duration STEP_EVERY = Duration.ofMillis(100);
 
-  /** About a fifth of a core, which learns a hospital's shard in a minute. */
-  private static final int HEADS_A_STEP = 4000;
+  /** About a third of a core, which learns a hospital's shard in 20 s. */
+  private static final int HEADS_A_STEP = 12_000;
 
   /** What beginning a scan costs, in heads. */
   private static final int HEADS_A_SCAN = 4;

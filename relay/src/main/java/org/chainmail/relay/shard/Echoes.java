@@ -36,7 +36,7 @@ final class Echoes {
     long nowNanos = clock.nanoTime();
     Probe.Builder echo = probe.toBuilder().setEarly(early);
     echo.setLeftNanos(probe.getLeftNanos() + nowNanos - cameNanos);
-    echo.setCredit(grants.grantFor(probe, nowNanos));
+    echo.setCredit(grants.grantFor(probe, cameNanos));
     outlet.sendAtOnce(gateway, PeerMessage.newBuilder().setShard(shard).setEcho(echo).build());
   }
 }

@@ -103,6 +103,20 @@ class TurnstileTest {
   }
 
   @Test
+  void aBurstAtEveryGatewayDoesNotHoldBackTheOneThatStillHasABacklog() {
+    List<Turnstile<String>> all =
+        IntStream.range(0, 40).mapToObj(_ -> newGateway(Traffic.OTHER_REQUESTS)).toList();
+    all.forEach(it -> IntStream.range(0, 50).forEach(i -> enter(it, "device " + i, "keys")));
+    run(250);
+    served.clear();
+
+    IntStream.range(0, 2000).forEach(i -> enter(all.getFirst(), "device " + i, "grant"));
+    run(250);
+
+    assertThat(served).hasSize(2000);
+  }
+
+  @Test
   void anEarlyEchoReturnsCreditAndItsSendsAreStillKept() {
     keeping = true;
     commitMillis = 1000;
@@ -370,15 +384,16 @@ class TurnstileTest {
   }
 
   private void onProbe(Probe probe) {
-    grants.onProbe("n1", probe, nowMillis * 1_000_000);
+    long came = nowMillis * 1_000_000;
+    grants.onProbe("n1", probe, came);
     if (probe.getRunsLow() && probe.getTraffic() == Traffic.APPENDS) {
-      shard.add(new Job(0, () -> echo(probe.toBuilder().setEarly(true), pathMillis)));
+      shard.add(new Job(0, () -> echo(probe.toBuilder().setEarly(true), came, pathMillis)));
     }
-    shard.add(new Job(0, () -> echo(probe.toBuilder(), commitMillis + pathMillis)));
+    shard.add(new Job(0, () -> echo(probe.toBuilder(), came, commitMillis + pathMillis)));
   }
 
-  private void echo(Probe.Builder probe, long afterMillis) {
-    Probe echo = probe.setCredit(grants.grantFor(probe.build(), nowMillis * 1_000_000)).build();
+  private void echo(Probe.Builder probe, long cameNanos, long afterMillis) {
+    Probe echo = probe.setCredit(grants.grantFor(probe.build(), cameNanos)).build();
     echoes.add(
         new Echo(
             nowMillis + afterMillis, echoed++, () -> gateways.get(echo.getLoop()).onEcho(echo)));

@@ -72,14 +72,27 @@ public final class Suite {
       }
     }
     forks.endIdleOver(0);
+    sum.failures().forEach(this::printServersLogs);
     sum.failures().forEach(it -> out.println("FAILED " + gistOf(it)));
     out.println(sum.line());
     return sum;
   }
 
+  /** Ahead of the gists, which matter more. */
+  private void printServersLogs(String failure) {
+    List<String> logged = failure.lines().filter(it -> it.startsWith(ServerLogs.MARK)).toList();
+    if (!logged.isEmpty()) {
+      out.println("The servers' logs at " + failure.lines().findFirst().orElseThrow());
+      logged.forEach(out::println);
+    }
+  }
+
   /** Often only the end of a run's output is kept, so that must say why and where a test failed. */
   private static String gistOf(String failure) {
-    Stream<String> message = failure.lines().filter(it -> !it.matches("\\s*|\\s+(at|\\.{3}) .*"));
+    Stream<String> message =
+        failure
+            .lines()
+            .filter(it -> !it.matches("\\s*|\\s+(at|\\.{3}) .*") && !it.startsWith(ServerLogs.MARK));
     Stream<String> places = failure.lines().filter(it -> it.contains("at org.chainmail."));
     return Stream.concat(message.limit(8), places.limit(3))
         .map("%.300s"::formatted)

@@ -51,7 +51,14 @@ final class Worker {
       if (Modifier.isAbstract(tests.getJavaClass().getModifiers())) {
         return Outcome.NONE;
       }
-      junit.execute(LauncherDiscoveryRequestBuilder.request().selectors(tests).build(), listener);
+      junit.execute(
+          LauncherDiscoveryRequestBuilder.request()
+              .selectors(tests)
+              .configurationParameter("junit.jupiter.extensions.autodetection.enabled", "true")
+              .configurationParameter(
+                  "junit.jupiter.extensions.autodetection.include", "org.chainmail.suite.ServerLogs")
+              .build(),
+          listener);
     } catch (RuntimeException | Error notRun) {
       return Outcome.failure(report(name, notRun));
     }

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,19 @@ class SuiteTest {
                 "NeverCompiledTest"),
             (report, cause) -> assertThat(report).contains(cause));
     assertThat(printed.toString(UTF_8)).contains(outcome.failures());
+  }
+
+  @Test
+  void theEndOfARunHasWhatTheServersOfAFailedTestLastLogged() throws Exception {
+    var _ = run(FailsBesideAServer.class.getName());
+
+    String all = printed.toString(UTF_8);
+    List<String> end = all.substring(all.indexOf("The servers' logs at")).lines().toList();
+    assertThat(end.subList(1, end.size()))
+        .filteredOn(it -> it.startsWith(ServerLogs.MARK))
+        .hasSize(ServerLogs.MOST_LINES)
+        .endsWith("| 10:55:42.999 n1 WARN Driver - no witness");
+    assertThat(end).anyMatch(it -> it.contains("never saved"));
   }
 
   @Test
@@ -141,6 +156,30 @@ class SuiteTest {
     @Test
     void fails() {
       throw new AssertionError("wrong dose");
+    }
+  }
+
+  static class FailsBesideAServer {
+    private Process server;
+
+    @Test
+    void fails(@TempDir Path cluster) throws IOException {
+      Path folder = Files.createDirectory(cluster.resolve("n1"));
+      Files.write(
+          folder.resolve("log"),
+          IntStream.range(100, 1000)
+              .mapToObj("2027-01-10_10:55:42.%dZ [main] WARN Driver - no witness"::formatted)
+              .toList());
+      server =
+          new ProcessBuilder("sh", "-c", "echo; read _", "-Dchainmail.process=" + folder + "/")
+              .start();
+      var _ = server.getInputStream().read();
+      fail("never saved");
+    }
+
+    @AfterEach
+    void stop() {
+      server.destroy();
     }
   }
 

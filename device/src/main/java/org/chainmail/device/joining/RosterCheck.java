@@ -189,10 +189,16 @@ public final class RosterCheck {
         reply -> {
           List<EntryProof> lineage = EntryProof.all(state.id(), reply);
           if (replay != null
-              && Lineage.traceAdmin(admin, lineage, target.statement(), verifier.trust())) {
+              && Lineage.traceAdmin(admin, lineage, target.statement(), verifier.trust())
+              && lineage.stream().noneMatch(this::mayBeAThiefsAppointment)) {
             accept(replay, replay.steps().getFirst().index() - 1, RosterLog.Proof.WHOLE);
           }
         });
+  }
+
+  /** A thief could as well appoint an accomplice. The conversation's id fixes the founding. */
+  private boolean mayBeAThiefsAppointment(EntryProof step) {
+    return step.index() > 0 && verifier.isRevoked(step.entry().sender().id());
   }
 
   private void readWholeChain() {

@@ -69,3 +69,10 @@ It is a known issue (`ClockJumpsTest.aSendLosesNoTimeFromAClockThatIsSetBackWhil
 **15000524: an isolated node "gave a receipt" for a newer entry.** It did not. During n1's cut the simulation forked the relay, and the twin signs with n1's key. The trace shows the device reading that receipt from the twin,
 for an entry that n2 had saved with a majority before the fork. The record went by the signer's name.
 It now names the twin for a receipt that the device had from the twin, until a real node gives it the same one (`TwinReceiptsTest`). The checker's rule is unchanged, and the seed passes with the same counts.
+
+## A removed member's send
+
+On `ac2b86ee`, seed 20000047 took 15.6 s to refuse one. Her device held a part through her removal at 131, and had known for over two minutes of a receipt for 182, which might have seated her again.
+`OutsiderCheck` waits 15 s for such entries, and counts only the time that it has watched since her send. A build that printed each decision showed that wait, from its first look to its last.
+
+It was left so. Counting from the restore's notice would trust the device's clock, and a fast one would refuse a member whose addition is about to be handed back. Later changes redrew the seed, which now passes, so `AddedAfterRestoreTest.andSoonIfTheRestoreIsLongPast` holds the case.

@@ -290,6 +290,30 @@ class AddedAfterRestoreTest extends DisasterWard {
     assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
   }
 
+  /** Her wait for the lost entries begins with her send, however long she has missed them. */
+  @Test
+  @KnownIssue(failsAt = "five seconds after her send")
+  void andSoonIfTheRestoreIsLongPast() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    suspend(nurse);
+    List<Long> backup = relay.backUp();
+    switchOff(doctor);
+    add(nurse);
+    switchOff(sister);
+    restore(backup);
+    wake(nurse);
+    world.runFor(Duration.ofMinutes(5));
+    outcomes.clear();
+
+    beginSending(nurse, "noted");
+    world.runFor(Duration.ofSeconds(5));
+    List<Outcome> soon = List.copyOf(outcomes);
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+    assertThat(soon).as("five seconds after her send").isNotEmpty();
+  }
+
   @Test
   void noSendOvertakesOnADeviceThatHasOnlyEveryOtherPart() {
     switchOff(nurse);

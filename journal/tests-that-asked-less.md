@@ -95,3 +95,28 @@ The new date passes because a laboratory's clock is believed however far ahead i
 
 One case of `OldPostingsTest.anOldResultGivesWayOnlyToAHigherStatusThatIsDatedAfterItWasPosted` wanted a correction of 0.5.0 struck out by one with a later date. It now wants both in doubt.
 The change is justified: the two dates are by different clocks, so the strike-out could as well have removed the newer value. The rule was wider than that reason, and [has been narrowed](bugs/bug-hl7-old-result-outlives-its-withdrawal.md).
+
+## After 0.6.0
+
+**Checked by** a model that had written none of these, against `1bbeab34`.
+
+| Test | Verdict |
+|---|---|
+| `DoubtByDefaultTest`, `WhatAReportReplacesTest` | Their cases about which value stands went with striking out. But nothing asked any more that a report is marked *whatever* the next one changes. That property is back for marks, with reports that are only a note, twins with one code and a late report after a withdrawal (`WhateverChangesTest`). All pass |
+| `OldPostingsTest`, `ForgottenPostsTest` | Weaker: only an old heading with no status was left. Preliminary and corrected ones are back, and pass |
+| `SensitivitiesTest` | The correction that gives its parent another placer's number is back, and passes |
+| `AnyOrderOfArrivalTest` | Stricter. It asks for each report's exact marks in every ward, with crashes and lost notes |
+| `FormsByLevelTest`, `UnmarkedRepeatsTest` | Rightly gone, since nothing is written below level 3. The device that was away is in `FeatureLevelsTest`, and `Hl7UpgradeIT` holds marks back below level 4 |
+| `SecondOwnerAtLevelTwoTest` | It cannot be set up any more. `TwoOwnersTest` feeds an empty second owner, but nothing shows that for the folders of several witnesses from level 1 |
+| `SyncSpreadTest` | Its class is gone. `ResumptionsTest` and `StreamTest` came in its place |
+| `ToolsTourIT` | It asks less of five new options and one example. `SituationsTest` runs `--slow-syncs` and `--noisy-hosts`. `--cut-lag` and `--no-stalls` are tested only for their refusals, and `--pin` and `bench --stores` not at all. Left so, for the suite's time |
+| `OutdatedFoundingTest` | It asks the same of the stale founding, and now its exact refusal. It no longer has a send waiting behind it, which only a device below level 3 could arrange |
+| `Silence` | As strict. It excuses only a page's renewal after 55 s, and `WatchTest` pins that |
+| `PipeIT`, an expiry | As strict: the text now expires in the queue, before the file does. But that left 2 s of its fixed pause to spare, so it now waits for both answers instead |
+| The fix for [a thief's first link](bugs/bug-a-thief-signed-the-first-link.md) | Right, but not whole. An accomplice whom the thief appointed got past it. That is fixed, with a test that failed first |
+
+Three promises changed.
+
+- **Marks.** Different, and weaker in one way: the ward no longer sees only the values that stand, and must follow a mark. 0.6.0 did not keep that promise. What is promised now can be checked exactly, and is.
+- **`cluster vouch`.** No weaker unless an operator gives her word. The promise about rollbacks did not name that limit in its own row, and now does.
+- **A first message that waits for a shard.** 0.6.0 waited so too on a device that had just started, and did not say so. Only the wait after a growth is new, and without it two people [got two chats](bugs/bug-two-chats-after-a-grow.md). It does not come from the one queue, and `OneChatTest` now shows that it holds up no send to a ward.

@@ -84,15 +84,15 @@ class PipeIT extends SharedWard {
           List.of(
               request("send", "file", "'text':'ECG','expiry':2,'file':'%s'".formatted(trace)),
               request("send", "text", "'text':'give','expiry':1")));
-      Thread.sleep(4000);
+      assertThat(answerTo(pipe, "text").path("reason").asText()).isEqualTo("expired");
+      // An upload that loses its connection is an error instead.
+      assertThat(answerTo(pipe, "file").path("outcome").asText()).isNotEqualTo("saved");
     } finally {
       nodes.forEach(Server::resume);
     }
 
-    assertThat(answerTo(pipe, "text").path("reason").asText()).isEqualTo("expired");
-    // An upload that loses its connection is an error instead.
-    assertThat(answerTo(pipe, "file").path("outcome").asText()).isNotEqualTo("saved");
-    assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("ready");
+    ask(pipe, "'text':'after'");
+    assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("ready", "after");
   }
 
   @Test

@@ -92,7 +92,8 @@ public final class Suite {
     Stream<String> message =
         failure
             .lines()
-            .filter(it -> !it.matches("\\s*|\\s+(at|\\.{3}) .*") && !it.startsWith(ServerLogs.MARK));
+            .filter(
+                it -> !it.matches("\\s*|\\s+(at|\\.{3}) .*") && !it.startsWith(ServerLogs.MARK));
     Stream<String> places = failure.lines().filter(it -> it.contains("at org.chainmail."));
     return Stream.concat(message.limit(8), places.limit(3))
         .map("%.300s"::formatted)

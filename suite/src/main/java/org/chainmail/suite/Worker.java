@@ -56,7 +56,8 @@ final class Worker {
               .selectors(tests)
               .configurationParameter("junit.jupiter.extensions.autodetection.enabled", "true")
               .configurationParameter(
-                  "junit.jupiter.extensions.autodetection.include", "org.chainmail.suite.ServerLogs")
+                  "junit.jupiter.extensions.autodetection.include",
+                  "org.chainmail.suite.ServerLogs")
               .build(),
           listener);
     } catch (RuntimeException | Error notRun) {

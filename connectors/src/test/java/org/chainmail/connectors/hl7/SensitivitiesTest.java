@@ -56,6 +56,15 @@ class SensitivitiesTest extends Laboratory {
   }
 
   @Test
+  void anotherPlacersNumberForTheirParentDoesNotHideTheirCorrection() throws Exception {
+    post(
+        headOf(1) + child("P9| P1^A1"),
+        headOf(2) + child("P9| P2^A1").replace("AMX||S", "AMX||R||||||C"));
+
+    assertThat(marksOn("AMX: S")).singleElement().asString().contains("CORRECTED", "see #1");
+  }
+
+  @Test
   void thoseThatNothingTiesToACultureSaySo() throws Exception {
     post(headOf(2) + child("|S1 "));
 

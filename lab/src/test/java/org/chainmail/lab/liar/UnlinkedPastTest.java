@@ -110,6 +110,12 @@ class UnlinkedPastTest extends Story {
 
   private static Access unlinked(Access access) {
     return new Access(
-        access.members(), 0, access.openEpochs(), access.revoked(), 0, TreePMap.empty(), access.charter());
+        access.members(),
+        0,
+        access.openEpochs(),
+        access.revoked(),
+        0,
+        TreePMap.empty(),
+        access.charter());
   }
 }

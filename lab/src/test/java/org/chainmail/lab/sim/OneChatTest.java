@@ -6,15 +6,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.queue.Address;
+import org.chainmail.device.queue.Deed;
+import org.chainmail.device.queue.Request;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,6 +116,34 @@ class OneChatTest {
     }
 
     requireOneChatEach();
+  }
+
+  @Test
+  void aFirstMessageThatWaitsForAShardsListHoldsUpNoWard() {
+    begin(1);
+    int down = (it.ward.shard() + 1) % 3;
+    it.doctor.machine().kill();
+    it.doctor.setLie(
+        ServerRole.RELAY,
+        bytes ->
+            Lie.parse(bytes).hasHeads() && Lie.parse(bytes).getHeads().getShard() == down
+                ? List.of()
+                : List.of(bytes));
+    it.doctor.start();
+    Deed hello =
+        new Deed.Say(Content.of("hello"), Optional.empty(), Optional.empty(), Optional.empty());
+    Request first =
+        new Request(
+            new Address.Colleague(eve.user()),
+            hello,
+            SendOptions.DEFAULT.withId(it.ask(it.doctor, DeviceCore::newSendId)));
+
+    it.doctor.run(core -> core.requests().submit(first, SendWatcher.NONE));
+    it.send(it.doctor, "stop dose");
+
+    assertThat(it.messagesOn(it.nurse)).map(m -> m.text().orElseThrow()).contains("stop dose");
+    Optional<Request> waiting = it.ask(it.doctor, core -> core.requests().find(first.id()));
+    assertThat(waiting).isPresent();
   }
 
   private List<Runnable> cutOff(List<SimulatedDevice> devices) {

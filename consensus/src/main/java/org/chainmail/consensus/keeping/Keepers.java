@@ -52,6 +52,8 @@ public interface Keepers {
   record Ask(ByteString cluster, int shard, Panel panel, Needs needs) {}
 
   /**
+   * What came of asking.
+   *
    * @param enough whether those that were needed have promised
    * @param byKeeper what each that answered now holds, though it refused
    */

@@ -167,6 +167,14 @@ final class Desk {
         yield change(
             request, peer, () -> raiseLevel(new Level(request.getRaiseLevel().getLevel()), peer));
       }
+      case VOUCH ->
+          make(
+              request,
+              peer,
+              () -> {
+                authority.ledger().recordActs();
+                return reply.setDone(true);
+              });
       case CONFIRM_ADMIN -> change(request, peer, () -> confirm(request.getConfirmAdmin(), peer));
       case SUSPEND -> {
         Disablings disablings = new Disablings(new LedgerBooks(authority, peer));

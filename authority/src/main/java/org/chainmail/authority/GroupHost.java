@@ -30,6 +30,8 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.wire.directory.DirectoryState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +108,12 @@ final class GroupHost implements Service, Fellows {
     if (Office.binds(request) && !request.hasFollow()) {
       return seat.office().orElseThrow(this::notLeading).answer(request, caller);
     }
+    if (request.hasVouch() && !isLed()) {
+      AuthorityReply taken = Replies.of(request, () -> takeWord(request, caller.peer));
+      if (!taken.getDone()) {
+        return taken;
+      }
+    }
     try {
       return askPatiently(request, caller);
     } catch (Disconnect e) {
@@ -119,6 +127,21 @@ final class GroupHost implements Service, Fellows {
       }
       throw e;
     }
+  }
+
+  /** There is no leader to judge the operator, so this host does. The next one logs the act. */
+  private AuthorityReply.Builder takeWord(AuthorityRequest request, @Nullable Certificate peer)
+      throws AuthorityRefusal {
+    DirectoryState directory = authority().directory();
+    if (peer == null
+        || peer.role() != Role.OPERATOR
+        || !directory.lists(peer)
+        || directory.isRevoked(peer.id())) {
+      throw new AuthorityRefusal("only a current operator may vouch for the hosts");
+    }
+    new Powers(directory).require(request, peer);
+    group.vouch();
+    return AuthorityReply.newBuilder().setDone(true);
   }
 
   /** The leader dates the revocation list, so a device must judge that by the same clock. */

@@ -48,6 +48,8 @@ import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.JudgedOrders;
+import org.chainmail.wire.directory.Scope;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +78,31 @@ class ThreeHostsTest {
   void stop() throws Exception {
     three.close();
     hospital.close();
+  }
+
+  @Test
+  void afterAPowerCutTwoHostsGoOnOnceAnOperatorVouchesAndThatIsLogged() throws Exception {
+    Signer auditor =
+        answered(() -> three.operator().newIdentity(Role.OPERATOR, "al", List.of(Scope.AUDIT)))
+            .signer();
+    three.awaitAgreement();
+    three.hosts.forEach(it -> it.cutOff = true);
+    three.hosts.forEach(Host::stop);
+    List<Host> two = three.hosts.subList(0, 2);
+    for (Host host : two) {
+      host.start();
+    }
+    until(() -> two.getFirst().whyNotReady().orElse("").endsWith("hear " + three.hosts.getLast().name));
+    AuthorityRequest.Builder vouch = AuthorityRequest.newBuilder().setVouch(true);
+
+    for (Signer other : List.of(bob, auditor)) {
+      assertThatThrownBy(() -> two.getFirst().ask(other, vouch)).isInstanceOf(AuthorityRefusal.class);
+    }
+    assertThat(two).allMatch(it -> it.whyNotReady().isPresent());
+    answered(() -> two.getFirst().ask(hospital.operatorIdentity.signer(), vouch));
+
+    assertThat(answered(() -> three.operator().acts()).getActsList())
+        .anyMatch(act -> act.getAction().equals("vouch"));
   }
 
   @Test

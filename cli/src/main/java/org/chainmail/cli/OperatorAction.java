@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterException;
@@ -13,6 +14,7 @@ import org.chainmail.connectors.operations.Exit;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.frames.Addresses;
+import org.chainmail.wire.directory.LevelSupport;
 import org.chainmail.wire.identity.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,15 +52,21 @@ abstract class OperatorAction extends Action {
       return admin.status(nodes(), STATUS_LIMIT);
     }
 
+    List<HostAndPort> authority(ClusterStatus status) {
+      return target instanceof Target.Folder(var cluster)
+          ? cluster.authorityAddresses()
+          : status.getAuthorityList().stream().map(Addresses::parse).toList();
+    }
+
+    Optional<LevelSupport> levels(ClusterStatus status) {
+      return admin.levels(authority(status), STATUS_LIMIT);
+    }
+
     ClusterReport report(ClusterStatus status) {
-      List<HostAndPort> authority =
-          target instanceof Target.Folder(var cluster)
-              ? cluster.authorityAddresses()
-              : status.getAuthorityList().stream().map(Addresses::parse).toList();
       return new ClusterReport(
           status,
           target instanceof Target.Folder(var cluster) ? cluster.servers() : List.of(),
-          admin.levels(authority, STATUS_LIMIT));
+          levels(status));
     }
 
     private List<HostAndPort> nodes() {

@@ -161,6 +161,11 @@ public final class HostGroup implements AutoCloseable {
     return takenBack;
   }
 
+  /** An operator has given her word that no running host has gone back in time. Blocks briefly. */
+  public void vouch() {
+    var _ = command(ClusterCommand.newBuilder().setVouch(true));
+  }
+
   public String whyLeaderless() {
     List<String> silent = hosts.names().stream().filter(host -> !isHeard(host)).toList();
     return silent.isEmpty()

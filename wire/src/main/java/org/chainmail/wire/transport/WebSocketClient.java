@@ -115,6 +115,10 @@ public final class WebSocketClient {
       @Nullable Signer signer,
       Route route,
       Function<Connection, FrameHandler> open) {
+    if (group.isShuttingDown()) { // Netty would log a stack trace.
+      return CompletableFuture.failedFuture(
+          new Disconnect(Disconnect.Reason.CLOSED, "this program is closing its connections"));
+    }
     CompletableFuture<Connection> admitted = new CompletableFuture<>();
     HostAndPort target = route.remap(address);
     Dialler browser = browserTrust == null ? null : new Dialler(browserTrust, role, signer, RANDOM);

@@ -24,14 +24,14 @@ import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Levels;
-import org.chainmail.wire.identity.Issuer;
-import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.identity.Issuer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -26,6 +26,7 @@ import org.chainmail.authority.ThreeHosts.Host;
 import org.chainmail.authority.group.HostGroup;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
@@ -49,7 +50,6 @@ import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.directory.Scope;
-import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,11 +92,14 @@ class ThreeHostsTest {
     for (Host host : two) {
       host.start();
     }
-    until(() -> two.getFirst().whyNotReady().orElse("").endsWith("hear " + three.hosts.getLast().name));
+    until(
+        () ->
+            two.getFirst().whyNotReady().orElse("").endsWith("hear " + three.hosts.getLast().name));
     AuthorityRequest.Builder vouch = AuthorityRequest.newBuilder().setVouch(true);
 
     for (Signer other : List.of(bob, auditor)) {
-      assertThatThrownBy(() -> two.getFirst().ask(other, vouch)).isInstanceOf(AuthorityRefusal.class);
+      assertThatThrownBy(() -> two.getFirst().ask(other, vouch))
+          .isInstanceOf(AuthorityRefusal.class);
     }
     assertThat(two).allMatch(it -> it.whyNotReady().isPresent());
     answered(() -> two.getFirst().ask(hospital.operatorIdentity.signer(), vouch));

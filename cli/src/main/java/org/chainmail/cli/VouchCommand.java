@@ -41,7 +41,9 @@ final class VouchCommand extends ClusterCommands.Change {
         copy or a snapshot of its disk or memory. If one has, saved messages can be lost and their \
         places given to others, which members see as a fork.%s\
         """
-            .formatted(String.join(" and ", missing), hostsWait ? " The authority can lose its last revocations." : "");
+            .formatted(
+                String.join(" and ", missing),
+                hostsWait ? " The authority can lose its last revocations." : "");
     if (!given) {
       throw new CommandFailure(
           word

@@ -144,7 +144,10 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Has two of the authority's hosts go on without the third, and waits until they do. */
   public void vouchForHosts(List<HostAndPort> authority) throws IOException {
     AuthorityCall.ask(
-        operator.anchor(), authority, operator.signer(), AuthorityRequest.newBuilder().setVouch(true));
+        operator.anchor(),
+        authority,
+        operator.signer(),
+        AuthorityRequest.newBuilder().setVouch(true));
   }
 
   private static long nodesUp(ClusterStatus status) {

@@ -11,11 +11,12 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.chainmail.consensus.keeping.KeeperSteps.Flaw;
 import org.chainmail.consensus.keeping.KeeperSteps.Violation;
+import org.chainmail.consensus.keeping.KeeperWorld.Doubt;
 import org.chainmail.consensus.keeping.KeeperWorld.Replica;
 import org.chainmail.consensus.keeping.KeeperWorld.Role;
 import org.chainmail.frames.keeping.Kept;
@@ -33,8 +34,12 @@ final class KeeperModel {
     ONE_DISK,
     /** Each to a time of its own, with or without the first zone's keepers. */
     ALL_DISKS,
-    /** The same, but the replicas run on, and any that led may lead again. */
-    ALL_MEMORIES
+    /** The same, but one replica has only lagged. */
+    MOST_DISKS,
+    /** As with all disks, but the replicas run on, and any that led may lead again. */
+    ALL_MEMORIES,
+    /** Each replica in either of those ways. */
+    ALL_MIXED
   }
 
   /**
@@ -87,25 +92,21 @@ final class KeeperModel {
   private final Fault fault;
   private final Budget budget;
   private final KeeperSteps steps;
-  private final List<Set<String>> forReceipts;
-  private final List<Set<String>> forRestarts;
+  private final int keepersToldApart;
   private final Set<Long> open = new HashSet<>();
   private final Set<Long> recovered = new HashSet<>();
 
   KeeperModel(Quorums quorums, Fault fault, Budget budget, Flaw... flaws) {
-    this.quorums = quorums;
-    this.fault = fault;
-    this.budget = budget;
-    steps = new KeeperSteps(quorums, Set.of(flaws));
-    forReceipts = setsThat(quorums::allowAReceipt);
-    forRestarts = setsThat(steps::areEnoughForARestart);
+    this(List.of(quorums), fault, budget, flaws);
   }
 
-  private List<Set<String>> setsThat(Predicate<Set<String>> enough) {
-    return Sets.powerSet(Sets.newLinkedHashSet(steps.names)).stream()
-        .filter(enough)
-        .<Set<String>>map(Set::copyOf)
-        .toList();
+  /** With a change from the first panel to the second. */
+  KeeperModel(List<Quorums> panels, Fault fault, Budget budget, Flaw... flaws) {
+    this.quorums = panels.getFirst();
+    this.fault = fault;
+    this.budget = budget;
+    steps = new KeeperSteps(panels, Set.of(flaws));
+    keepersToldApart = (panels.size() > 1 ? steps.names : quorums.zones().getFirst()).size();
   }
 
   Result explore() {
@@ -163,12 +164,12 @@ final class KeeperModel {
   }
 
   private long fingerprintOf(KeeperWorld world) {
-    return world.fingerprint(quorums.zones().getFirst().size());
+    return world.fingerprint(keepersToldApart);
   }
 
   private Reached start() {
     KeeperWorld world = steps.firstTerm(budget);
-    if (fault == Fault.ALL_DISKS || fault == Fault.ALL_MEMORIES) {
+    if (fault != Fault.NONE && fault != Fault.ONE_DISK) {
       world.past = List.of(world.replicas[0].log());
     }
     return new Reached(world, new Trace("0 leads", null));
@@ -196,6 +197,9 @@ final class KeeperModel {
       if (replica.role() == Role.UNCONFIRMED) {
         steps.readmit(world, node).ifPresent(next -> reach.accept(() -> "readmit " + node, next));
       }
+      steps
+          .lodgeForAnotherShard(world, node)
+          .ifPresent(next -> reach.accept(() -> "another-shard " + node, next));
     }
     restart(world, reach);
     fail(world, reach);
@@ -207,8 +211,13 @@ final class KeeperModel {
       // Keepers that refuse a leader tell it of their term.
       for (long known : new long[] {0, promised}) {
         steps
-            .elect(world, node, voter, known)
-            .ifPresent(
+            .elect(world, node, voter, known, Set.of())
+            .map(Stream::of)
+            .orElseGet(
+                () ->
+                    steps.forReceipts(world.replicas[node].log()).stream()
+                        .flatMap(fenced -> steps.elect(world, node, voter, known, fenced).stream()))
+            .forEach(
                 next -> {
                   next.left = next.left.less(0, 1, 0, 0, 0, 0);
                   reach.accept(
@@ -230,7 +239,7 @@ final class KeeperModel {
                     () -> "commit " + node + " with " + follower, steps.commit(next, node));
               });
     }
-    for (Set<String> heard : forReceipts) {
+    for (Set<String> heard : steps.forOpenings(world.replicas[node].log())) {
       steps
           .open(world, node, heard)
           .ifPresent(next -> reach.accept(() -> "open " + node + " at " + heard, next));
@@ -245,6 +254,10 @@ final class KeeperModel {
       next.left = next.left.less(1, 0, 0, 0, 0, 0);
       reach.accept(() -> "propose " + next.replicas[node].log(), next);
     }
+    steps
+        .panelChange(world, node)
+        .ifPresent(it -> reach.accept(() -> "panel " + it, steps.propose(world, node, it)));
+    List<Set<String>> forReceipts = steps.forReceipts(world.replicas[node].applied());
     for (boolean early : new boolean[] {true, false}) {
       String how = (early ? "lodge-early " : "lodge-late ") + node + " at ";
       for (Set<String> some : budget.strays == ANY ? List.<Set<String>>of() : forReceipts) {
@@ -263,7 +276,7 @@ final class KeeperModel {
       if (!steps.needKeepers(world, answering)) {
         continue;
       }
-      for (Set<String> heard : forRestarts) {
+      for (Set<String> heard : steps.forRestarts(steps.bestLog(world, answering))) {
         steps
             .settle(world, answering, heard, heard)
             .ifPresent(next -> reach.accept(() -> "settle " + answering + " at " + heard, next));
@@ -310,6 +323,7 @@ final class KeeperModel {
         for (int size = KeeperSteps.FIRST_OPENING; size <= log.size(); size++) {
           KeeperWorld next = spent.copy();
           next.set(node, steps.restarted(log.upTo(size)));
+          next.doubts[node] = Doubt.STARTED;
           reach.accept(() -> "old-disk " + node + " " + next.replicas[node].log(), next);
         }
       }
@@ -318,11 +332,11 @@ final class KeeperModel {
     NODES.forEach(node -> spent.set(node, steps.restarted(steps.empty)));
     spent.majorityWentBack = true;
     spent.goingBack = NODES.size();
-    spent.suspects = Optional.of(List.<String>of()).filter(_ -> fault == Fault.ALL_MEMORIES);
+    Arrays.fill(spent.doubts, Doubt.STARTED);
     reach.accept(() -> "all-go-back alone", spent);
     if (world.left.amnesias() > 0) {
       KeeperWorld next = forget(spent);
-      next.suspects = spent.suspects.map(_ -> quorums.zones().getFirst());
+      next.restarted = quorums.zones().getFirst();
       reach.accept(() -> "all-go-back with " + quorums.zones().getFirst(), next);
     }
   }
@@ -346,17 +360,25 @@ final class KeeperModel {
       for (int size = KeeperSteps.FIRST_OPENING; size <= furthest.size(); size++) {
         ModelLog log = furthest.upTo(size);
         long term = log.end.term();
+        boolean lagged = fault == Fault.MOST_DISKS && node == 0;
+        boolean resumed = fault == Fault.ALL_MEMORIES || fault == Fault.ALL_MIXED;
         List<Replica> images = new ArrayList<>();
-        images.add(
-            steps
-                .restarted(log)
-                .as(fault == Fault.ALL_DISKS ? Role.UNCONFIRMED : Role.FOLLOWER, term));
-        if (fault == Fault.ALL_MEMORIES && node == 0) {
+        if (fault != Fault.ALL_MEMORIES && !lagged) {
+          images.add(steps.restarted(log));
+        }
+        if (resumed || lagged) {
+          images.add(steps.restarted(log).as(Role.FOLLOWER, term));
+        }
+        if (resumed && node == 0) {
           images.add(new Replica(Role.LEADER, term, log, log, steps.empty));
         }
         for (Replica image : images) {
           KeeperWorld next = world.copy();
           next.set(node, image);
+          next.doubts[node] =
+              lagged
+                  ? Doubt.NONE
+                  : image.role() == Role.UNCONFIRMED ? Doubt.STARTED : Doubt.RESUMED;
           next.past = --next.goingBack == 0 ? List.of() : next.past;
           reach.accept(() -> "back " + node + " as " + image.role() + " with " + log, next);
         }
@@ -369,7 +391,7 @@ final class KeeperModel {
     if (!open.add(world.fingerprintOfWordsAnd(best))) {
       return;
     }
-    for (Set<String> heard : forReceipts) {
+    for (Set<String> heard : steps.forReceipts(best)) {
       if (steps.toAdopt(best, steps.wordsOf(world, heard)).isEmpty()) {
         throw new Violation("an honest shard was closed, by " + heard + " against " + best);
       }
@@ -384,7 +406,7 @@ final class KeeperModel {
         continue;
       }
       for (int missing : crashed) {
-        recover(down, Sets.difference(Set.copyOf(NODES), Set.of(missing)), quorums.all());
+        recover(down, Sets.difference(Set.copyOf(NODES), Set.of(missing)), Set.copyOf(steps.names));
       }
       for (String missing : quorums.all().size() > 3 ? steps.names : List.<String>of()) {
         Set<String> rest = Sets.difference(quorums.all(), Set.of(missing));
@@ -396,7 +418,10 @@ final class KeeperModel {
     }
   }
 
-  private void recover(KeeperWorld down, Set<Integer> nodes, Set<String> keepers) {
+  private void recover(KeeperWorld down, Set<Integer> nodes, Set<String> running) {
+    Set<String> keepers =
+        Set.copyOf(
+            Sets.intersection(running, steps.forRestarts(steps.bestLog(down, nodes)).getLast()));
     boolean saves =
         steps
             .settle(down, nodes, keepers, keepers)
@@ -410,11 +435,11 @@ final class KeeperModel {
                           .orElseThrow();
                   int other = Collections.min(Sets.difference(nodes, Set.of(leader)));
                   return steps
-                      .elect(world, leader, other, 0)
+                      .elect(world, leader, other, 0, keepers)
                       .flatMap(it -> steps.replicateAndCommit(it, leader, other))
                       .flatMap(it -> steps.open(it, leader, keepers))
                       .flatMap(it -> steps.replicateAndCommit(it, leader, other))
-                      .map(it -> steps.lodge(steps.propose(it, leader, "z"), leader, keepers, true))
+                      .map(it -> steps.lodge(steps.propose(it, leader, "z"), leader, running, true))
                       .flatMap(it -> steps.replicateAndCommit(it, leader, other));
                 })
             .filter(world -> world.receipted.endsWith("z"))

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.chainmail.consensus.keeping.KeeperWorld.Doubt;
 import org.chainmail.consensus.keeping.KeeperWorld.Replica;
 import org.chainmail.consensus.keeping.KeeperWorld.Role;
 import org.chainmail.consensus.keeping.ModelLog.Kind;
@@ -36,7 +38,14 @@ final class KeeperSteps {
     WRITES_NOTHING_BACK,
     STANDS_IN_WHATEVER_ITS_LOG,
     SETS_NOTHING_ASIDE,
-    WAITS_FOR_EVERY_REPLICA
+    WAITS_FOR_EVERY_REPLICA,
+    STARTS_WITHOUT_DOUBT,
+    ANOTHER_SHARD_ENDS_DOUBT,
+    SHARES_BALLOTS,
+    VOTES_TELL_OF_NO_TAIL,
+    CAMPAIGNS_PAST_THE_BOUND,
+    OPENS_WITH_HALF_OF_A_JOINT_PANEL,
+    ENDS_A_CHANGE_OF_PANEL_BEFORE_ITS_RECEIPT
   }
 
   static final class Violation extends RuntimeException {
@@ -49,20 +58,87 @@ final class KeeperSteps {
 
   static final int FIRST_OPENING = 2;
 
-  /** More elections than any budget has. */
-  private static final int TERMS_APART = 10;
+  /** Short, so that small budgets reach the bound. */
+  static final Terms TERMS = new Terms(4);
+
+  /** The commands that begin and end the change of panel. */
+  static final String JOINT = "J";
+
+  static final String PLAIN = "P";
+
+  private record Need(List<Quorums> panel, Optional<List<String>> suspects) {}
 
   final List<String> names;
   final ModelLog empty = new ModelLog();
-  private final Quorums quorums;
+  private final List<Quorums> panels;
   private final Set<Flaw> flaws;
-  private final Map<Optional<List<String>>, List<Boolean>> enough = new HashMap<>();
-  private final Map<Set<String>, Boolean> enoughForARestart = new HashMap<>();
+  private final Map<Need, List<Boolean>> enough = new HashMap<>();
+  private final Map<List<Quorums>, List<Set<String>>> forReceipts = new HashMap<>();
+  private final Map<List<Quorums>, List<Set<String>>> forRestarts = new HashMap<>();
 
-  KeeperSteps(Quorums quorums, Set<Flaw> flaws) {
-    this.quorums = quorums;
+  /**
+   * @param panels the first, and the one that it can change to, if any
+   */
+  KeeperSteps(List<Quorums> panels, Set<Flaw> flaws) {
+    this.panels = panels;
     this.flaws = flaws;
-    names = quorums.zones().stream().flatMap(List::stream).toList();
+    names = membersOf(panels);
+  }
+
+  private static List<String> membersOf(List<Quorums> panel) {
+    return panel.stream()
+        .flatMap(it -> it.zones().stream())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Both, during the change. */
+  private List<Quorums> panelOf(ModelLog log) {
+    return log.history.contains(PLAIN)
+        ? panels.subList(1, 2)
+        : panels.subList(0, log.history.contains(JOINT) ? 2 : 1);
+  }
+
+  List<Set<String>> forReceipts(ModelLog log) {
+    return forReceipts.computeIfAbsent(
+        panelOf(log), panel -> setsOf(panel, some -> areEnough(some, panel, Optional.empty())));
+  }
+
+  List<Set<String>> forRestarts(ModelLog log) {
+    return forRestarts.computeIfAbsent(
+        panelOf(log), panel -> setsOf(panel, some -> expose(some, panel, names)));
+  }
+
+  List<Set<String>> forOpenings(ModelLog log) {
+    return forReceipts(
+        flaws.contains(Flaw.OPENS_WITH_HALF_OF_A_JOINT_PANEL) ? beforeJoint(log) : log);
+  }
+
+  private ModelLog beforeJoint(ModelLog log) {
+    return panelOf(log).size() > 1 ? empty : log;
+  }
+
+  private static List<Set<String>> setsOf(List<Quorums> panel, Predicate<Set<String>> enough) {
+    return Sets.powerSet(Sets.newLinkedHashSet(membersOf(panel))).stream()
+        .filter(enough)
+        .<Set<String>>map(Set::copyOf)
+        .toList();
+  }
+
+  /** The next step in the change of panel, if that leader may propose it. */
+  Optional<String> panelChange(KeeperWorld world, int node) {
+    String logged = world.replicas[node].log().history;
+    if (panels.size() == 1 || logged.contains(PLAIN)) {
+      return Optional.empty();
+    }
+    return logged.contains(JOINT)
+        ? Optional.of(PLAIN)
+            .filter(
+                _ ->
+                    flaws.contains(Flaw.ENDS_A_CHANGE_OF_PANEL_BEFORE_ITS_RECEIPT)
+                        || shownBy(world, node).history.contains(JOINT))
+        : Optional.of(JOINT);
   }
 
   KeeperWorld firstTerm(KeeperModel.Budget budget) {
@@ -70,7 +146,8 @@ final class KeeperSteps {
     Replica follower = restarted(log).as(Role.FOLLOWER, 1);
     Replica[] replicas = {new Replica(Role.LEADER, 1, log, log, empty), follower, follower};
     Kept[] keepers = new Kept[names.size()];
-    Arrays.fill(keepers, new Kept(1, log.word(log.size())));
+    Arrays.fill(keepers, Kept.NOTHING);
+    Arrays.fill(keepers, 0, panels.getFirst().all().size(), new Kept(1, log.word(log.size())));
     return new KeeperWorld(replicas, keepers, budget);
   }
 
@@ -78,7 +155,11 @@ final class KeeperSteps {
     return new Replica(Role.UNCONFIRMED, log.end.term(), log, empty, empty);
   }
 
-  Optional<KeeperWorld> elect(KeeperWorld world, int node, int by, long knownTerm) {
+  /**
+   * @param fenced those that the candidate has first fenced, at the term before the new one
+   */
+  Optional<KeeperWorld> elect(
+      KeeperWorld world, int node, int by, long knownTerm, Set<String> fenced) {
     Replica candidate = world.replicas[node];
     Replica voter = world.replicas[by];
     if (node == by
@@ -88,11 +169,23 @@ final class KeeperSteps {
       return Optional.empty();
     }
     long term = Math.max(knownTerm, Math.max(candidate.term(), voter.term())) + 1;
+    boolean needsAFence =
+        (TERMS.beginsABlock(term) || knownTerm > Math.max(candidate.term(), voter.term()))
+            && !flaws.contains(Flaw.CAMPAIGNS_PAST_THE_BOUND);
+    if (needsAFence && fenced.isEmpty()) {
+      return Optional.empty();
+    }
+    KeeperWorld next = fence(world, needsAFence ? fenced : Set.of(), term - 1).orElse(null);
+    if (next == null) {
+      return Optional.empty();
+    }
     if (!world.majorityWentBack
         && Stream.of(world.replicas).anyMatch(it -> it.log().end.term() == term)) {
       throw new Violation("term " + term + " has two leaders");
     }
-    KeeperWorld next = world.copy();
+    if (world.doubts[by] == Doubt.HEARD_OF_A_TAIL && !flaws.contains(Flaw.VOTES_TELL_OF_NO_TAIL)) {
+      next.doubts[node] = Doubt.HEARD_OF_A_TAIL;
+    }
     next.set(by, voter.as(Role.FOLLOWER, term));
     next.set(node, candidate.as(Role.LEADER, term));
     return Optional.of(append(next, node, Kind.ELECTION, ""));
@@ -119,7 +212,7 @@ final class KeeperSteps {
     ModelLog applied = follower.applied();
     if (!leader.log().startsWith(applied)) {
       boolean setsAside =
-          leader.term() - applied.end.term() >= TERMS_APART
+          TERMS.mayHaveLeapt(applied.end.term(), leader.term())
               && !flaws.contains(Flaw.SETS_NOTHING_ASIDE);
       if (!world.majorityWentBack && !(setsAside && world.anyWentBack)) {
         throw new Violation(node + " overwrites what " + to + " has applied");
@@ -128,6 +221,9 @@ final class KeeperSteps {
     }
     KeeperWorld next = world.copy();
     next.set(to, follower.as(Role.FOLLOWER, leader.term()).with(leader.log(), applied));
+    if (world.doubts[node] == Doubt.NONE && leader.hasOpened()) {
+      next.doubts[to] = Doubt.NONE;
+    }
     return Optional.of(next);
   }
 
@@ -147,7 +243,9 @@ final class KeeperSteps {
     Replica leader = world.replicas[node];
     if (!leader.hasCommittedInItsTerm()
         || leader.log().lastOpened() == leader.term()
-        || !areEnough(heard, world.suspects)) {
+        || !suspectsOf(world, node)
+            .map(suspects -> expose(heard, panelOf(leader.log()), suspects))
+            .orElse(true)) {
       return Optional.empty();
     }
     return fence(world, heard, leader.term())
@@ -220,7 +318,26 @@ final class KeeperSteps {
   }
 
   private KeeperWorld giveReceipts(KeeperWorld world, int node) {
+    ModelLog log = shownBy(world, node);
+    String shown = log.history;
+    if (!shown.equals(world.receipted) && shown.chars().distinct().count() < shown.length()) {
+      throw new Violation("a command was applied twice in " + log);
+    }
+    if (shown.startsWith(world.receipted)) {
+      world.receipted = shown;
+    } else if (!world.receipted.startsWith(shown)) {
+      throw new Violation("an index was given out twice, in " + world.receipted + " and " + shown);
+    }
+    if (log.size() > 0) {
+      world.doubts[node] = Doubt.NONE;
+    }
+    return world;
+  }
+
+  /** As much of its log as that leader may give receipts for. */
+  private ModelLog shownBy(KeeperWorld world, int node) {
     Replica leader = world.replicas[node];
+    Need need = new Need(panelOf(leader.applied()), suspectsOf(world, node));
     for (int index = leader.applied().size(); index >= FIRST_OPENING; index--) {
       int keepers = 0;
       for (int keeper = 0; keeper < names.size(); keeper++) {
@@ -228,43 +345,38 @@ final class KeeperSteps {
           keepers |= 1 << keeper;
         }
       }
-      if (enough.computeIfAbsent(world.suspects, this::tabulate).get(keepers)) {
-        String shown = leader.log().upTo(index).history;
-        if (!shown.equals(world.receipted) && shown.chars().distinct().count() < shown.length()) {
-          throw new Violation("a command was applied twice in " + leader.log());
-        }
-        if (shown.startsWith(world.receipted)) {
-          world.receipted = shown;
-        } else if (!world.receipted.startsWith(shown)) {
-          throw new Violation(
-              "an index was given out twice, in " + world.receipted + " and " + shown);
-        }
-        world.suspects = Optional.empty();
-        break;
+      if (enough.computeIfAbsent(need, this::tabulate).get(keepers)) {
+        return leader.log().upTo(index);
       }
     }
-    return world;
+    return empty;
+  }
+
+  private Optional<List<String>> suspectsOf(KeeperWorld world, int node) {
+    return switch (world.doubts[node]) {
+      case NONE -> Optional.empty();
+      case RESUMED -> Optional.of(world.restarted);
+      case STARTED, HEARD_OF_A_TAIL -> Optional.of(names);
+    };
   }
 
   /** For each set of keepers, in the order of its bits. */
-  private List<Boolean> tabulate(Optional<List<String>> suspects) {
+  private List<Boolean> tabulate(Need need) {
     return Sets.powerSet(Sets.newLinkedHashSet(names)).stream()
-        .map(some -> areEnough(some, suspects))
+        .map(some -> areEnough(some, need.panel, need.suspects))
         .toList();
   }
 
-  private boolean areEnough(Set<String> keepers, Optional<List<String>> suspects) {
-    return quorums.allowAReceipt(keepers)
-        && suspects.map(some -> expose(keepers, Set.copyOf(some))).orElse(true);
+  private boolean areEnough(
+      Set<String> keepers, List<Quorums> panel, Optional<List<String>> suspects) {
+    return panel.stream().allMatch(it -> it.allowAReceipt(keepers))
+        && suspects.map(some -> expose(keepers, panel, some)).orElse(true);
   }
 
-  boolean areEnoughForARestart(Set<String> heard) {
-    return enoughForARestart.computeIfAbsent(heard, _ -> expose(heard, quorums.all()));
-  }
-
-  private boolean expose(Set<String> heard, Set<String> suspects) {
-    return quorums.exposeEveryReceipt(
-        heard, flaws.contains(Flaw.TRUSTS_RESTARTED_KEEPERS) ? Set.of() : suspects);
+  private boolean expose(Set<String> heard, List<Quorums> panel, List<String> suspects) {
+    Set<String> counted =
+        flaws.contains(Flaw.TRUSTS_RESTARTED_KEEPERS) ? Set.of() : Set.copyOf(suspects);
+    return panel.stream().allMatch(it -> it.exposeEveryReceipt(heard, counted));
   }
 
   /** A leader that has not synced loses what it has not committed. */
@@ -274,6 +386,7 @@ final class KeeperSteps {
       Replica it = world.replicas[node];
       ModelLog log = !synced && it.hasCommittedInItsTerm() ? it.applied() : it.log();
       next.set(node, new Replica(Role.UNCONFIRMED, it.term(), log, it.applied(), empty));
+      next.doubts[node] = Doubt.STARTED;
     }
     return next;
   }
@@ -289,9 +402,28 @@ final class KeeperSteps {
   /** Both of the others answer, and serve. */
   Optional<KeeperWorld> readmit(KeeperWorld world, int node) {
     Set<Integer> all = Set.of(0, 1, 2);
-    return needKeepers(world, all)
-        ? Optional.empty()
-        : Optional.of(confirm(world.copy(), all, termOf(world, all)));
+    if (needKeepers(world, all)) {
+      return Optional.empty();
+    }
+    KeeperWorld next = confirm(world.copy(), all, termOf(world, all), world.doubts[node]);
+    if (List.of(world.doubts).contains(Doubt.HEARD_OF_A_TAIL)) {
+      next.doubts[node] = Doubt.HEARD_OF_A_TAIL;
+    } else if (flaws.contains(Flaw.STARTS_WITHOUT_DOUBT)
+        || all.stream()
+            .anyMatch(it -> world.replicas[it].serves() && world.doubts[it] == Doubt.NONE)) {
+      next.doubts[node] = Doubt.NONE;
+    }
+    return Optional.of(next);
+  }
+
+  /** Every keeper accepts a word of a shard that has had no message since the snapshot. */
+  Optional<KeeperWorld> lodgeForAnotherShard(KeeperWorld world, int node) {
+    if (!flaws.contains(Flaw.ANOTHER_SHARD_ENDS_DOUBT)) {
+      return Optional.empty();
+    }
+    KeeperWorld next = world.copy();
+    next.doubts[node] = Doubt.NONE;
+    return Optional.of(next);
   }
 
   boolean needKeepers(KeeperWorld world, Set<Integer> answering) {
@@ -307,39 +439,81 @@ final class KeeperSteps {
    */
   Optional<KeeperWorld> settle(
       KeeperWorld world, Set<Integer> answering, Set<String> heard, Set<String> written) {
+    return settle(world, answering, heard, written, ballotFor(world, answering, heard, 0));
+  }
+
+  long ballotFor(KeeperWorld world, Set<Integer> answering, Set<String> heard, int node) {
+    long promised =
+        Collections.max(
+            heard.stream().map(name -> world.keepers[names.indexOf(name)].promised()).toList());
+    long highest = Math.max(promised, termOf(world, answering));
+    int voters = world.replicas.length;
+    return answering.size() < voters && !flaws.contains(Flaw.DOES_NOT_LEAP)
+        ? TERMS.leap(highest, flaws.contains(Flaw.SHARES_BALLOTS) ? 0 : node, voters)
+        : highest + 1;
+  }
+
+  /** At a ballot that was chosen from an earlier reading. */
+  Optional<KeeperWorld> settle(
+      KeeperWorld world,
+      Set<Integer> answering,
+      Set<String> heard,
+      Set<String> written,
+      long ballot) {
     boolean standsIn = answering.size() < world.replicas.length;
     List<Word> words = wordsOf(world, heard);
-    if (!areEnoughForARestart(heard)
+    if (!forRestarts(bestLog(world, answering)).contains(heard)
         || (standsIn && flaws.contains(Flaw.WAITS_FOR_EVERY_REPLICA))
         || (toAdopt(bestLog(world, answering), words).isEmpty()
             && !flaws.contains(Flaw.STANDS_IN_WHATEVER_ITS_LOG))) {
       return Optional.empty();
     }
-    long promised =
-        Collections.max(
-            heard.stream().map(name -> world.keepers[names.indexOf(name)].promised()).toList());
-    long ballot =
-        Math.max(promised, termOf(world, answering))
-            + (standsIn && !flaws.contains(Flaw.DOES_NOT_LEAP) ? 2 * TERMS_APART : 1);
-    KeeperWorld next = fence(world, heard, ballot).orElseThrow();
+    if (!standsIn && panels.getFirst().all().size() <= 3) {
+      return Optional.of(confirmByReading(world, answering, words))
+          .filter(_ -> written.equals(heard));
+    }
+    KeeperWorld next = fence(world, heard, ballot).orElse(null);
+    if (next == null) {
+      return Optional.empty();
+    }
+    if (standsIn && !world.majorityWentBack && !flaws.contains(Flaw.DOES_NOT_LEAP)) {
+      checkThatItLeaps(world, ballot);
+    }
     Word latest = OpeningRule.latest(words).under(ballot);
     for (String name : flaws.contains(Flaw.WRITES_NOTHING_BACK) ? Set.<String>of() : written) {
       int keeper = names.indexOf(name);
       Kept kept = next.keepers[keeper];
       next.keepers[keeper] = kept.accept(latest, kept.word().end()).orElseThrow();
     }
-    return Optional.of(written.equals(heard) ? confirm(next, answering, ballot) : next);
+    return Optional.of(written.equals(heard) ? confirm(next, answering, ballot, Doubt.NONE) : next);
+  }
+
+  /** With every replica and every keeper heard, nothing need be fenced or written back. */
+  private KeeperWorld confirmByReading(KeeperWorld world, Set<Integer> all, List<Word> words) {
+    boolean lacksATail = !toAdopt(bestLog(world, all), words).orElse("").isEmpty();
+    return confirm(
+        world.copy(), all, termOf(world, all), lacksATail ? Doubt.HEARD_OF_A_TAIL : Doubt.NONE);
+  }
+
+  /** Or a replica could not tell that it may have been overruled. */
+  private static void checkThatItLeaps(KeeperWorld world, long ballot) {
+    for (Replica replica : world.replicas) {
+      if (!TERMS.mayHaveLeapt(replica.log().end.term(), ballot)) {
+        throw new Violation("ballot " + ballot + " is too near to " + replica.log());
+      }
+    }
   }
 
   private static long termOf(KeeperWorld world, Set<Integer> nodes) {
     return nodes.stream().mapToLong(node -> world.replicas[node].term()).max().orElseThrow();
   }
 
-  private KeeperWorld confirm(KeeperWorld world, Set<Integer> answering, long term) {
+  private KeeperWorld confirm(KeeperWorld world, Set<Integer> answering, long term, Doubt doubt) {
     ModelLog floor = bestLog(world, answering);
     for (int node : answering) {
       Replica it = world.replicas[node];
       if (!it.serves()) {
+        world.doubts[node] = doubt;
         world.set(
             node,
             new Replica(Role.FOLLOWER, term, it.log(), it.applied(), floor)

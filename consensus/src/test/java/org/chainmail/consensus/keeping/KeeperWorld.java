@@ -2,7 +2,6 @@ package org.chainmail.consensus.keeping;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.chainmail.frames.keeping.Kept;
 import org.chainmail.frames.keeping.Word;
 
@@ -12,6 +11,17 @@ final class KeeperWorld {
     UNCONFIRMED,
     FOLLOWER,
     LEADER
+  }
+
+  /** Which keepers a replica suspects of having gone back with it. */
+  enum Doubt {
+    NONE,
+    /** Those that have {@link #restarted}. */
+    RESUMED,
+    /** All of them. */
+    STARTED,
+    /** The same, since a restart heard of entries that no log holds. Votes and probes spread it. */
+    HEARD_OF_A_TAIL
   }
 
   /**
@@ -53,8 +63,11 @@ final class KeeperWorld {
   /** Each leader's furthest log, to any part of which a replica can go back. */
   List<ModelLog> past = List.of();
 
-  /** Since memory was resumed, and until a word has reached enough: the zone that restarted. */
-  Optional<List<String>> suspects = Optional.empty();
+  /** By replica. */
+  Doubt[] doubts = {Doubt.NONE, Doubt.NONE, Doubt.NONE};
+
+  /** The keepers that restarted when memory was resumed. */
+  List<String> restarted = List.of();
 
   KeeperModel.Budget left;
 
@@ -76,7 +89,8 @@ final class KeeperWorld {
     copy.acknowledged = acknowledged.clone();
     copy.receipted = receipted;
     copy.past = past;
-    copy.suspects = suspects;
+    copy.doubts = doubts.clone();
+    copy.restarted = restarted;
     copy.goingBack = goingBack;
     copy.majorityWentBack = majorityWentBack;
     copy.anyWentBack = anyWentBack;
@@ -92,6 +106,7 @@ final class KeeperWorld {
 
   /**
    * The same for states that differ only in how replicas, or the zones but the first, are named.
+   * Keepers that count as one zone are told apart.
    */
   long fingerprint(int keepersInAZone) {
     long[] nodes = new long[replicas.length];
@@ -102,6 +117,7 @@ final class KeeperWorld {
           mix(
               it.role.name().hashCode(),
               it.term,
+              doubts[node].name().hashCode(),
               it.log.end.checksum(),
               it.applied.end.checksum(),
               it.floor.end.checksum());
@@ -124,7 +140,7 @@ final class KeeperWorld {
     return mix(
         sum,
         receipted.hashCode(),
-        suspects.map(List::size).orElse(-1),
+        Arrays.asList(doubts).contains(Doubt.RESUMED) ? restarted.size() : -1,
         left.number(),
         goingBack,
         majorityWentBack ? 1 : 0,

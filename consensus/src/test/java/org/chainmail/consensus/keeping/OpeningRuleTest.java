@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.keeping.KeeperModel.ANY;
 import static org.chainmail.consensus.keeping.KeeperModel.Fault.ALL_DISKS;
 import static org.chainmail.consensus.keeping.KeeperModel.Fault.ALL_MEMORIES;
+import static org.chainmail.consensus.keeping.KeeperModel.Fault.ALL_MIXED;
+import static org.chainmail.consensus.keeping.KeeperModel.Fault.MOST_DISKS;
 import static org.chainmail.consensus.keeping.KeeperModel.Fault.NONE;
 import static org.chainmail.consensus.keeping.KeeperModel.Fault.ONE_DISK;
 import static org.chainmail.consensus.keeping.QuorumsTest.ONE;
@@ -31,6 +33,8 @@ class OpeningRuleTest {
   private static final String REUSE = "given out twice";
   private static final String CLOSED = "an honest shard was closed";
   private static final String STUCK = "nothing is saved";
+  static final List<Quorums> CHANGE =
+      List.of(THREE, new Quorums(List.of(List.of("w1"), List.of("w4"), List.of("w5"))));
 
   static Stream<Arguments> small() {
     return Stream.of(
@@ -38,6 +42,7 @@ class OpeningRuleTest {
         arguments(THREE, ONE_DISK, new Budget(1, 1, ANY, 0, 1, 1)),
         arguments(THREE, ALL_DISKS, new Budget(2, 1, ANY, 0, 1, 1)),
         arguments(THREE, ALL_MEMORIES, new Budget(2, 1, ANY, 0, 1, 1)),
+        arguments(THREE, MOST_DISKS, new Budget(2, 1, 0, 0, 1, 1)),
         arguments(SIX, NONE, new Budget(1, 0, 2, 0, 0, 0)),
         arguments(SIX, ONE_DISK, new Budget(1, 0, 1, 0, 1, 1)),
         arguments(SIX, ALL_MEMORIES, new Budget(2, 0, 1, 0, 1, 1)),
@@ -57,6 +62,8 @@ class OpeningRuleTest {
     return Stream.of(
         arguments(THREE, NONE, new Budget(2, 1, ANY, 1, 0, 0)),
         arguments(THREE, ONE_DISK, new Budget(2, 1, ANY, 0, 1, 1)),
+        arguments(THREE, ONE_DISK, new Budget(0, 3, 0, 0, 1, 0)),
+        arguments(THREE, ALL_MIXED, new Budget(2, 1, 0, 0, 1, 1)),
         arguments(SIX, NONE, new Budget(1, 1, 0, 0, 0, 0)));
   }
 
@@ -77,6 +84,12 @@ class OpeningRuleTest {
       assertIsSafe(
           new KeeperModel(quorums, fault, new Budget(4, 4, ANY, 3, 1, 1)).wander(1, 500, 80));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norWhileThePanelChanges(Fault fault) {
+    assertIsSafe(new KeeperModel(CHANGE, fault, new Budget(3, 3, 3, 2, 1, 1)).wander(1, 300, 80));
   }
 
   static Stream<Arguments> flaws() {
@@ -107,6 +120,21 @@ class OpeningRuleTest {
             Flaw.TRUSTS_RESTARTED_KEEPERS, SIX, ALL_MEMORIES, new Budget(2, 0, 0, 0, 1, 1), REUSE),
         arguments(
             Flaw.DOES_NOT_LEAP, THREE, ONE_DISK, new Budget(0, 3, ANY, 0, 1, 0), "two leaders"),
+        arguments(
+            Flaw.ANOTHER_SHARD_ENDS_DOUBT,
+            THREE,
+            ALL_MEMORIES,
+            new Budget(2, 0, 0, 0, 1, 1),
+            REUSE),
+        arguments(
+            Flaw.CAMPAIGNS_PAST_THE_BOUND,
+            THREE,
+            ONE_DISK,
+            new Budget(0, 6, 0, 0, 1, 0),
+            "too near"),
+        arguments(
+            Flaw.VOTES_TELL_OF_NO_TAIL, THREE, MOST_DISKS, new Budget(2, 1, 0, 0, 1, 1), REUSE),
+        arguments(Flaw.WRITES_NOTHING_BACK, THREE, ONE_DISK, new Budget(1, 1, 1, 0, 1, 1), CLOSED),
         arguments(Flaw.WRITES_NOTHING_BACK, SIX, ONE_DISK, once, CLOSED),
         arguments(Flaw.STANDS_IN_WHATEVER_ITS_LOG, THREE, ONE_DISK, once, CLOSED),
         arguments(Flaw.SETS_NOTHING_ASIDE, THREE, ONE_DISK, once, "overwrites"));

@@ -18,7 +18,9 @@ class LateDialTest {
     var client = new WebSocketClient(group, Issuer.generate().anchor(), ServerRole.AUTHORITY);
     Transport.shutDown(group);
 
-    assertThat(client.connect(HostAndPort.fromParts("127.0.0.1", Ports.free()), null, Route.DIRECT, _ -> null))
+    assertThat(
+            client.connect(
+                HostAndPort.fromParts("127.0.0.1", Ports.free()), null, Route.DIRECT, _ -> null))
         .failsWithin(Duration.ofSeconds(30))
         .withThrowableThat()
         .withMessageContaining("is closing");

@@ -35,6 +35,7 @@ final class InquiryLink extends DialledLink {
   private Share ready = Share.NONE;
   private Share inhabited = Share.NONE;
   private long readySinceNanos;
+  private long levelSinceNanos;
   private boolean wasLost;
 
   InquiryLink(
@@ -58,6 +59,11 @@ final class InquiryLink extends DialledLink {
 
   boolean wasLost() {
     return wasLost;
+  }
+
+  /** Until then it could translate no bookmark, and would list every device in full. */
+  long levelSinceNanos() {
+    return levelSinceNanos;
   }
 
   long readySinceNanos() {
@@ -100,6 +106,9 @@ final class InquiryLink extends DialledLink {
     for (Dispatch dispatch : Dispatches.parseFrom(frame).getDispatchesList()) {
       if (dispatch.hasReady()) {
         setState(Share.decode(dispatch.getReady()), Share.decode(dispatch.getInhabited()));
+        if (dispatch.getCatchingUp()) {
+          levelSinceNanos = loop.ticker().nanoTime();
+        }
       } else if (dispatch.hasDossier()) {
         onDossier(Dossier.parseFrom(dispatch.getDossier()));
       }
@@ -122,7 +131,10 @@ final class InquiryLink extends DialledLink {
 
   private void setState(Share nowReady, Share nowInhabited) {
     if (!nowReady.equals(ready) || !nowInhabited.equals(inhabited)) {
-      readySinceNanos = ready.includes(nowReady) ? readySinceNanos : loop.ticker().nanoTime();
+      if (!ready.includes(nowReady)) {
+        readySinceNanos = loop.ticker().nanoTime();
+        levelSinceNanos = readySinceNanos;
+      }
       ready = nowReady;
       inhabited = nowInhabited;
       onChange.run();

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerRoutes {
   /**
-   * A stand-in goes on for one to two times this long after the other is back. Every device then
-   * has a bookmark that the other can translate, and the relay has got over the same outage.
+   * A stand-in goes on for one to two times this long after the other has caught up. Every device
+   * then has a bookmark that the other can translate, and the relay has got over the same outage.
    */
   private static final Duration OVERLAP = Duration.ofSeconds(15);
 
@@ -249,11 +249,10 @@ final class OwnerRoutes {
       return false;
     }
     InquiryLink lead = byPosition.get(way.lead());
-    long backAtNanos = lead.readySinceNanos();
     // The witnesses take turns to go back.
     long ownTurnNanos = OVERLAP.toNanos() * ownership.position() / ownership.witnesses().size();
-    return (lead.wasLost() || backAtNanos - link.madeAtNanos() > SETTLED.toNanos())
-        && loop.ticker().nanoTime() - backAtNanos < OVERLAP.toNanos() + ownTurnNanos;
+    return (lead.wasLost() || lead.readySinceNanos() - link.madeAtNanos() > SETTLED.toNanos())
+        && loop.ticker().nanoTime() - lead.levelSinceNanos() < OVERLAP.toNanos() + ownTurnNanos;
   }
 
   private boolean isReady(int position, int partition) {

@@ -247,6 +247,7 @@ final class PartitionOwner {
   Dispatch.Builder readiness() {
     return Dispatch.newBuilder()
         .setReady(standing.ready().encode())
+        .setCatchingUp(standing.isCatchingUp())
         .setInhabited(store.inhabited().encode());
   }
 

@@ -117,6 +117,13 @@ final class Standing {
     return ready;
   }
 
+  /** Whether a witness that is up has yet to finish its copy, as after a cut. */
+  boolean isCatchingUp() {
+    return !owned.isEmpty()
+        && sources.values().stream()
+            .anyMatch(it -> it.fed.isEmpty() && !isLongAgo(it.heardAtNanos));
+  }
+
   boolean isCurrent(ConversationId conversation) {
     return current.covers(conversation);
   }

@@ -190,10 +190,12 @@ class ConversationStoreTest {
           standing.onFrame(standing.onOpen("w2", new UserId("w2")));
           standing.review();
           assertThat(standing.isCutOff()).isFalse();
+          assertThat(standing.isCatchingUp()).isTrue();
 
           nanos[0] += Duration.ofSeconds(4).toNanos();
           standing.review();
           assertThat(standing.isCutOff()).isTrue();
+          assertThat(standing.isCatchingUp()).isFalse();
         });
   }
 

@@ -2,6 +2,8 @@ package org.chainmail.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -11,13 +13,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
@@ -25,6 +31,9 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.Dispatch;
+import org.chainmail.wire.witness.Dispatches;
 import org.chainmail.wire.witness.Post;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +42,7 @@ class DeviceRoundsTest {
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final SigningKey authority = SigningKey.generate(Ed25519.portable());
   private final List<EmbeddedChannel> sockets = new ArrayList<>();
+  private final ListMultimap<String, EmbeddedChannel> links = ArrayListMultimap.create();
   private Ownership ownership = among("w1");
   private final DeviceRounds rounds =
       new DeviceRounds(
@@ -48,9 +58,7 @@ class DeviceRoundsTest {
           new DirectoryState(),
           () -> ownership,
           clock.eventLoop(),
-          (_, open) ->
-              CompletableFuture.completedFuture(
-                  Connection.over(new EmbeddedChannel(), open::apply)),
+          this::dial,
           new Naps(),
           new SimpleMeterRegistry());
 
@@ -107,6 +115,51 @@ class DeviceRoundsTest {
     assertThat(gone).isDone();
   }
 
+  @Test
+  void anOwnerThatWasCutOffServesAgainOnlyOnceItHasCaughtUp() {
+    ownership = among("w1", "w2");
+    Dispatch.Builder ready = Dispatch.newBuilder().setReady(ownership.owned().encode());
+    clock.freezeTime();
+    rounds.start();
+    passSeconds(2, Map.of("w1", ready, "w2", ready));
+    passSeconds(5, Map.of("w1", ready));
+    assertThat(serverOfShardOne()).isEqualTo("w1");
+
+    passSeconds(60, Map.of("w1", ready, "w2", ready.clone().setCatchingUp(true)));
+    passSeconds(10, Map.of("w1", ready, "w2", ready));
+    assertThat(serverOfShardOne()).isEqualTo("w1");
+
+    passSeconds(7, Map.of("w1", ready, "w2", ready));
+    assertThat(serverOfShardOne()).isEqualTo("w2");
+  }
+
+  private String serverOfShardOne() {
+    return rounds.routes().linkFor(new ConversationId(1, Hash.ZERO)).route().server().name();
+  }
+
+  /** In each, the witnesses that are up say that on all their links. */
+  private void passSeconds(int count, Map<String, Dispatch.Builder> answers) {
+    for (int second = 0; second < count; second++) {
+      passASecond();
+      answers.forEach(
+          (witness, answer) -> {
+            byte[] frame = Dispatches.newBuilder().addDispatches(answer).build().toByteArray();
+            links.get(witness).stream()
+                .filter(EmbeddedChannel::isOpen)
+                .forEach(
+                    it -> it.writeInbound(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame))));
+          });
+    }
+  }
+
+  private CompletableFuture<Connection> dial(
+      HostAndPort address, Function<Connection, FrameHandler> open) {
+    EmbeddedChannel link = new EmbeddedChannel();
+    link.freezeTime();
+    links.put(address.getHost(), link);
+    return CompletableFuture.completedFuture(Connection.over(link, open::apply));
+  }
+
   private static Ownership among(String... names) {
     return new Ownership(
         Stream.of(names)
@@ -137,6 +190,8 @@ class DeviceRoundsTest {
       clock.advanceTimeBy(50, TimeUnit.MILLISECONDS);
       clock.runPendingTasks();
       sockets.forEach(EmbeddedChannel::runPendingTasks);
+      links.values().forEach(link -> link.advanceTimeBy(50, TimeUnit.MILLISECONDS));
+      links.values().forEach(EmbeddedChannel::runPendingTasks);
     }
   }
 }

@@ -60,7 +60,9 @@ public final class Encoder {
   }
 
   public Encoder hash(Hash hash) {
-    return u64(hash.a()).u64(hash.b()).u64(hash.c()).u64(hash.d());
+    int at = take(Hash.BYTES);
+    hash.copyTo(array, at);
+    return this;
   }
 
   /** Bytes whose length the layout fixes. */

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
@@ -78,7 +79,7 @@ final class OwnerRoutes {
   }
 
   List<InquiryLink> ownersOf(ConversationId conversation) {
-    return ownership.positionsFor(conversation.shard()).stream().map(byPosition::get).toList();
+    return Lists.transform(ownership.positionsFor(conversation.shard()), byPosition::get);
   }
 
   /** An owner answers the inquiry that follows a change only once it has committed both. */

@@ -1,5 +1,8 @@
 package org.chainmail.witness;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +23,11 @@ final class Patches {
   /** What changes lies at a record's start, and a match runs on from there. */
   private static final int INDEXED_BYTES = 2048;
 
+  /** Every eighth place is indexed, so looking at every third still finds each hash that moved. */
+  private static final int STRIDE = 3;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int SLOT_BITS = 10;
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
@@ -29,44 +37,45 @@ final class Patches {
   private byte[] patch = new byte[0];
 
   /** The next record must lie at the start of its array. Valid until the next call. */
-  ByteBuffer between(byte[] before, ByteBuffer next) {
-    ByteBuffer old = ByteBuffer.wrap(before);
-    for (int at = 0; at <= Math.min(old.limit(), INDEXED_BYTES) - Long.BYTES; at += Long.BYTES) {
-      places[slotOf(old.getLong(at))] = (short) at;
+  ByteBuffer between(byte[] old, ByteBuffer next) {
+    for (int at = 0; at <= Math.min(old.length, INDEXED_BYTES) - Long.BYTES; at += Long.BYTES) {
+      places[slotOf(wordAt(old, at))] = (short) at;
     }
     int room = 2 * next.limit() + 16;
     patch = patch.length < room ? new byte[room] : patch;
     CodedOutputStream out = CodedOutputStream.newInstance(patch);
     try {
-      write(old, next, out);
+      write(old, next.array(), next.limit(), out);
     } catch (IOException e) {
       throw new IllegalStateException("a patch's size was miscounted", e);
     }
     return ByteBuffer.wrap(patch, 0, out.getTotalBytesWritten());
   }
 
-  private void write(ByteBuffer old, ByteBuffer next, CodedOutputStream out) throws IOException {
-    byte[] before = old.array();
-    byte[] after = next.array();
+  private void write(byte[] old, byte[] next, int end, CodedOutputStream out) throws IOException {
     int done = 0;
-    for (int at = 0; at <= next.limit() - Long.BYTES; ) {
-      long word = next.getLong(at);
-      int from = places[slotOf(word)];
-      if (from > old.limit() - Long.BYTES || old.getLong(from) != word) {
-        at++;
+    for (int at = 0; at <= end - Long.BYTES && old.length >= Long.BYTES; ) {
+      long word = wordAt(next, at);
+      int from = Math.min(places[slotOf(word)], old.length - Long.BYTES);
+      if (wordAt(old, from) != word) {
+        at += STRIDE;
         continue;
       }
-      while (at > done && from > 0 && after[at - 1] == before[from - 1]) {
+      while (at > done && from > 0 && next[at - 1] == old[from - 1]) {
         at--;
         from--;
       }
-      int differs = Arrays.mismatch(before, from, old.limit(), after, at, next.limit());
-      int length = differs < 0 ? next.limit() - at : differs;
-      writePiece(after, done, at, from, length, out);
+      int differs = Arrays.mismatch(old, from, old.length, next, at, end);
+      int length = differs < 0 ? end - at : differs;
+      writePiece(next, done, at, from, length, out);
       at += length;
       done = at;
     }
-    writePiece(after, done, next.limit(), 0, 0, out);
+    writePiece(next, done, end, 0, 0, out);
+  }
+
+  private static long wordAt(byte[] bytes, int at) {
+    return (long) WORDS.get(bytes, at);
   }
 
   private static void writePiece(

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -14,6 +16,7 @@ import java.util.List;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.frames.heads.ShortReports;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
@@ -53,12 +56,15 @@ final class DeviceSession implements FrameHandler {
   /** How much may wait unsent before the device counts as gone. */
   private static final int UNSENT_BYTES = Limits.FRAME_BYTES;
 
+  private static final Interner<Certificate> NODES = Interners.newWeakInterner();
+
   private final DeviceRounds rounds;
   private final int id;
   private final Connection connection;
   private final Certificate device;
   private final HandoverNews handovers;
   private final DeviceBookmarks bookmarks;
+  private final ShortReports shortReports = new ShortReports();
 
   private List<EncodedNotice> notices = new ArrayList<>();
 
@@ -224,9 +230,11 @@ final class DeviceSession implements FrameHandler {
   }
 
   private void forwardReports(Post post) {
+    List<Report> reports = new ArrayList<>(post.getReportsCount());
+    post.getReportsList().forEach(sent -> reports.add(shortReports.expand(sent, NODES::intern)));
     Endorsement.Batch batch =
         new Endorsement.Batch(
-            post.getReportsList().stream().map(report -> Protos.hash(report.getDigest())).toList(),
+            Lists.transform(reports, report -> Protos.hash(report.getDigest())),
             Protos.index(post.getSignedAt()));
     byte[] signature = post.getSignature().toByteArray();
     if (signature.length != Ed25519.SIGNATURE_BYTES) {
@@ -236,7 +244,7 @@ final class DeviceSession implements FrameHandler {
     List<ByteString> inquired = Lists.transform(post.getInquiriesList(), Inquiry::getConversation);
     rounds.countReports(post.getReportsCount());
     for (int i = 0; i < post.getReportsCount(); i++) {
-      Report report = post.getReports(i);
+      Report report = reports.get(i);
       byte[] endorsement = MemberSignature.keptFormOf(batch.endorsement(i, device, signature));
       ConversationId conversation = Protos.conversation(report.getConversation());
       Errand.Builder errand =
@@ -424,6 +432,7 @@ final class DeviceSession implements FrameHandler {
         Bulletin.newBuilder()
             .setPartitions(partitions)
             .setTakesInquiries(!greeted)
+            .setTakesShortReports(!greeted && rounds.directory().level().isAtLeast(Level.FOUR))
             .setWitnessList(greeted ? 0 : rounds.routes().ownership().fingerprint())
             .addAllAnswers(answers)
             .setCrowded(rounds.isCrowded())

@@ -3,6 +3,7 @@ package org.chainmail.device.heads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
@@ -19,9 +20,16 @@ import org.chainmail.wire.witness.RevokedDevices;
 final class PostDraft {
   private final Post.Builder post = Post.newBuilder();
   private final List<Hash> digests = new ArrayList<>();
+  private final List<Report> reports = new ArrayList<>();
+  private final UnaryOperator<Report> shortener;
   private int bytes;
   private int items;
   private int heads;
+
+  /** {@code shortener} is used only once the post is sure to be sent. */
+  PostDraft(UnaryOperator<Report> shortener) {
+    this.shortener = shortener;
+  }
 
   /** Whether one more conversation's report, evidence and ask would surely fit. */
   boolean hasRoom() {
@@ -38,7 +46,7 @@ final class PostDraft {
   }
 
   void report(Report report) {
-    post.addReports(report);
+    reports.add(report);
     digests.add(Protos.hash(report.getDigest()));
     heads += report.getReceipt().isEmpty() ? 0 : 1;
     bytes += report.getSerializedSize();
@@ -80,6 +88,7 @@ final class PostDraft {
   /** One signature covers every report. */
   Post sign(Signer device, int backlog, long nowMillis) {
     post.setBacklog(backlog);
+    reports.forEach(report -> post.addReports(shortener.apply(report)));
     if (!digests.isEmpty()) {
       post.setSignedAt(nowMillis)
           .setSignature(Protos.bytes(new Endorsement.Batch(digests, nowMillis).sign(device)));

@@ -23,6 +23,7 @@ import org.chainmail.device.step.Task;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.frames.heads.ShortReports;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -88,6 +89,7 @@ public final class WitnessRounds
   private final Set<Task> awaitingTouch = new LinkedHashSet<>(0);
   private Dossier lastDossier = Dossier.getDefaultInstance();
   private Optional<FollowedRoles> roles = Optional.empty();
+  private Optional<ShortReports> shortReports = Optional.empty();
   private boolean briefed;
   private boolean overdue;
   private boolean hurried;
@@ -422,6 +424,7 @@ public final class WitnessRounds
 
   private void onBulletin(Bulletin bulletin) {
     if (!briefed) {
+      shortReports = Optional.of(new ShortReports()).filter(_ -> bulletin.getTakesShortReports());
       pledges.onConnected();
       awaitingTouch.stream().filter(Task::isTimed).forEach(task -> task.in(0));
       awaitingTouch.clear();
@@ -576,7 +579,8 @@ public final class WitnessRounds
     }
     long nowMillis = steps.nowMillis();
 
-    PostDraft draft = new PostDraft();
+    PostDraft draft =
+        new PostDraft(report -> shortReports.map(it -> it.shorten(report)).orElse(report));
     boolean inquired = inquiries.fill(draft, nowMillis);
     while (!borrowed.isEmpty() && draft.hasRoom()) {
       draft.report(borrowed.remove());

@@ -171,7 +171,7 @@ class ReconcilerTest {
   }
 
   private List<ConversationId> reported() {
-    PostDraft draft = new PostDraft();
+    PostDraft draft = new PostDraft(whole -> whole);
     reconciler.fill(draft, 0);
     return draft.sign(node, 0, 0).getReportsList().stream()
         .map(Report::getConversation)

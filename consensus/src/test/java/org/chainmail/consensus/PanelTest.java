@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -71,28 +70,6 @@ class PanelTest {
     witness.answer.complete(true);
 
     awaitPanel(next);
-  }
-
-  @Test
-  void aFollowerLodgesWhatItAndItsLeaderHaveSyncedAndNothingElse() {
-    witness.far = true;
-    await()
-        .until(
-            () ->
-                cluster.tryCommit(0, "saved", cluster.nodes)
-                    && !witness.lodgedByFollowers.isEmpty());
-    cluster.commit(0, "last");
-    Position committed = witness.lodgedFor(0).get(a.name());
-    await().until(() -> witness.lodgedByFollowers.contains(committed));
-
-    cluster.isolate(a);
-    assertThat(cluster.tryCommit(0, "never", List.of(a))).isFalse();
-    cluster.commit(0, "after", List.of(b, c));
-    cluster.nodes.forEach(TestNode::crash);
-    cluster.heal();
-    cluster.nodes.forEach(TestNode::start);
-
-    assertAllHold("last", "after");
   }
 
   private Path copyOfBWithCDown() throws IOException {

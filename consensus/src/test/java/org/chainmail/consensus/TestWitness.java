@@ -11,6 +11,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.chainmail.consensus.keeping.Keepers;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
@@ -24,10 +26,10 @@ final class TestWitness {
   volatile CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
   volatile List<String> members = List.of();
   volatile boolean oneIsSilent;
-  volatile boolean far;
+  volatile boolean ignoresWords;
+  volatile Function<String, Keepers> keepers = _ -> Keepers.NONE;
   volatile CompletableFuture<Boolean> answerToChanges = CompletableFuture.completedFuture(true);
   final Queue<String> changes = new ConcurrentLinkedQueue<>();
-  final Queue<Position> lodgedByFollowers = new ConcurrentLinkedQueue<>();
   volatile int earlierShards;
   volatile String unheard = "";
 
@@ -46,7 +48,7 @@ final class TestWitness {
       public CompletableFuture<Boolean> lodge(
           ByteString founding, Map<Integer, Position> words, Panel panel) {
         boolean reached = canLodge(panel);
-        if (reached) {
+        if (reached && !ignoresWords) {
           words.forEach((key, word) -> TestWitness.this.lodge(key, node, word));
         }
         return reached ? answer.copy() : CompletableFuture.completedFuture(false);
@@ -89,19 +91,8 @@ final class TestWitness {
       }
 
       @Override
-      public boolean isFarFrom(Panel panel) {
-        return far;
-      }
-
-      @Override
-      public CompletableFuture<Optional<String>> lodgeNearby(
-          ByteString founding, Map<Integer, Position> words, Panel panel) {
-        return lodge(founding, words, panel).thenApply(kept -> Optional.of(node).filter(_ -> kept));
-      }
-
-      @Override
-      public void onLodgedByAnother(int key, Position committed, String witness) {
-        lodgedByFollowers.add(committed);
+      public Keepers keepers() {
+        return keepers.apply(node);
       }
 
       @Override

@@ -49,6 +49,7 @@ public enum Purpose {
   SUCCESSION,
   LEGACY,
   ARCHIVE,
+  KEPT_WORD,
   LODGED_POSITIONS;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out.

@@ -30,6 +30,7 @@ import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.LodgementFrame.Care;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.heads.LastingChange;
+import org.chainmail.frames.keeping.KeeperFrames;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -70,6 +71,7 @@ final class LodgementStore {
   private final Counter stored;
   private final Consumer<RuntimeException> onFailure;
   private final JointWords joint;
+  private final Keeper keeper;
   private final LodgedChanges changes;
   private final List<LastingChange> unwrittenChanges = new ArrayList<>();
 
@@ -104,6 +106,8 @@ final class LodgementStore {
     this.ticker = ticker;
     this.changes = changes;
     joint = new JointWords(folder, overlap, afterReads);
+    keeper =
+        new Keeper(folder.resolveSibling("kept"), overlap, afterReads, ticker, stored, onFailure);
     this.stored = stored;
     this.onFailure = onFailure;
   }
@@ -142,7 +146,7 @@ final class LodgementStore {
     String name = nameOf(new Encoder().name(node.subject().name()).toBytes());
     LinkCounts counts = linkCounts.computeIfAbsent(name, _ -> new LinkCounts());
     Acquaintance greeting = counts.greet();
-    onDisk(() -> connection.send(all().setAcknowledges(true).setAcquaintance(greeting).build()));
+    onDisk(() -> keeper.tell(connection, all().setAcknowledges(true).setAcquaintance(greeting)));
     return new FrameHandler() {
       private long toldAsOf = link;
       private long heardNanos = ticker.read();
@@ -165,7 +169,7 @@ final class LodgementStore {
 
       private void tellEveryWord() {
         toldAsOf = links;
-        onDisk(() -> connection.send(all().build()));
+        onDisk(() -> keeper.tell(connection, all()));
       }
 
       @Override
@@ -175,16 +179,21 @@ final class LodgementStore {
           takeAheadOfItsWord(LastingChange.decode(bytes));
           return;
         }
-        MalformedException.requireAtMost(
-            frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
-        LodgementFrame lodgement = LodgementFrame.decode(bytes);
+        boolean isForKeeper = KeeperFrames.isRequest(bytes);
+        if (!isForKeeper) {
+          MalformedException.requireAtMost(bytes.size(), MOST_BYTES, "a lodgement's size in bytes");
+        }
         counts.onWord(greeting.getLink());
         // Another process of that name may have run meanwhile, and this one been resumed since.
         boolean wasOvertaken = toldAsOf < lastInUse.merge(name, link, Math::max);
         if (endsASilence() || wasOvertaken) {
           tellEveryWord();
         }
-        onDisk(() -> keep(lodgement, name, connection, link));
+        if (isForKeeper) {
+          keeper.onRequest(connection, bytes);
+        } else {
+          onDisk(() -> keep(LodgementFrame.decode(bytes), name, connection, link));
+        }
       }
 
       @Override
@@ -271,6 +280,7 @@ final class LodgementStore {
   void sync() {
     ownFiles.values().forEach(files -> onDisk(files::sync));
     onDisk(joint::sync);
+    keeper.tidySoon();
   }
 
   /** Once nothing writes any more. */

@@ -20,7 +20,10 @@ public interface ShardMachine extends AutoCloseable {
    */
   long appliedPosition();
 
-  /** Applies a committed command. Positions rise past {@link #appliedPosition}, with gaps. */
+  /**
+   * Applies a committed command. Positions rise past {@link #appliedPosition}, with gaps. Commands
+   * that a leader has adopted from the witnesses come as one, joined end to end.
+   */
   void apply(long position, ByteBuffer command) throws IOException;
 
   /**

@@ -29,6 +29,7 @@ final class Clearance {
   private static final int MOST_LEADERS = 1000;
 
   private final ReplicaContext context;
+  private final Lodging lodging;
 
   /** By term, those that this replica has seen since it started. */
   private final NavigableMap<Long, String> leaders = new ConcurrentSkipListMap<>();
@@ -41,6 +42,11 @@ final class Clearance {
 
   Clearance(ReplicaContext context) {
     this.context = context;
+    this.lodging = new Lodging(context);
+  }
+
+  Lodging lodging() {
+    return lodging;
   }
 
   static int checksum(ByteBuffer command) {
@@ -59,10 +65,7 @@ final class Clearance {
     // Before, since this word replaces one that may be the proof. After, since a witness that was
     // reached only meanwhile has first told what it holds.
     return isBeyondDoubt(lastCommitted)
-        ? context
-            .witnesses()
-            .lodge(committed, List.of())
-            .thenApply(kept -> kept && noteUnlessInDoubt(committed))
+        ? lodging.lodge(committed).thenApply(kept -> kept && noteUnlessInDoubt(committed))
         : CompletableFuture.completedFuture(false);
   }
 
@@ -144,7 +147,9 @@ final class Clearance {
   }
 
   boolean refutes(Position end, List<Position> words) throws IOException {
-    return words.stream().anyMatch(word -> WitnessRule.lacks(end, word)) || holdsARivalOf(words);
+    return lodging.isRefuted()
+        || words.stream().anyMatch(word -> WitnessRule.lacks(end, word))
+        || holdsARivalOf(words);
   }
 
   /** What the nodes have lodged, by the witnesses heard so far. A closed shard reuses no index. */

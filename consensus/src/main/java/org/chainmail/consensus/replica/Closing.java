@@ -1,11 +1,9 @@
 package org.chainmail.consensus.replica;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
@@ -322,9 +320,17 @@ final class Closing {
   }
 
   private Set<Position> witnessed() {
-    return Sets.union(
-        witnessedByOthers,
-        Set.copyOf(context.witnesses().lodgedWhileOpen().orElse(Map.of()).values()));
+    Set<Position> all = new HashSet<>(witnessedByOthers);
+    context
+        .witnesses()
+        .lodgedWhileOpen()
+        .ifPresent(
+            commits -> {
+              all.addAll(commits.values());
+              // It may have had receipts, and no rival has, or a later term would be known.
+              context.witnesses().keepers().endOfTail().ifPresent(all::add);
+            });
+    return all;
   }
 
   private long lastBeyondDoubt() {

@@ -28,7 +28,6 @@ final class LeaderDuties {
   private final RaftNode node;
   private final MachineDriver driver;
   private final Clearance clearance;
-  private final Seconding seconding;
   private final NodeReports reports;
   private final Restlessness restlessness = new Restlessness();
   private final long startedNanos = System.nanoTime();
@@ -37,13 +36,7 @@ final class LeaderDuties {
   private volatile boolean changingPanel;
   private volatile Arrival arrival = Arrival.getDefaultInstance();
 
-  LeaderDuties(
-      ReplicaContext context,
-      RaftNode node,
-      MachineDriver driver,
-      Clearance clearance,
-      Seconding seconding) {
-    this.seconding = seconding;
+  LeaderDuties(ReplicaContext context, RaftNode node, MachineDriver driver, Clearance clearance) {
     this.clearance = clearance;
     this.driver = driver;
     this.context = context;
@@ -64,7 +57,6 @@ final class LeaderDuties {
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
       handover = null;
-      seconding.stopAsking();
       return;
     }
     Placement placement = context.placement();
@@ -153,7 +145,6 @@ final class LeaderDuties {
     Arrival.Builder arrived =
         Arrival.newBuilder().setPlacementVersion(placement.getVersion()).setIndex(latest.index());
     if (Set.copyOf(voters.getNodesList()).equals(Set.copyOf(wanted))) {
-      seconding.askAmong(wanted, term);
       if (newcomersHold(latest.index(), placement) || hasLostLeaver(placement, voters)) {
         arrival = arrived.build();
       }
@@ -165,7 +156,6 @@ final class LeaderDuties {
         && mayAdmit(wanted, voters)) {
       log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
       changingVoters = true;
-      seconding.stopAsking();
       // Release 0.5.0 counts only the word of a host that its disk knows, so one lodges this.
       node.apply(
           new Task(

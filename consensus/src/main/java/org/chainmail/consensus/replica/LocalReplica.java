@@ -49,7 +49,6 @@ final class LocalReplica implements Replica {
   private final OutputGate gate = new OutputGate();
   private final LongWaits forWitnesses = new LongWaits();
   private final LongWaits forDisk = new LongWaits();
-  private final Seconding seconding;
   private final Closing closing;
   private final Readmission readmission;
   private final LogAdapter logAdapter;
@@ -66,8 +65,7 @@ final class LocalReplica implements Replica {
   LocalReplica(ReplicaContext context, ShardMachine.Factory machines) throws IOException {
     this.context = context;
     this.clearance = new Clearance(context);
-    this.seconding = new Seconding(context, clearance);
-    this.logAdapter = new LogAdapter(context, seconding::onSynced);
+    this.logAdapter = new LogAdapter(context);
     this.snapshotServer = new SnapshotServer(context);
     this.compaction = new Compaction(context);
     this.scrubber = new Scrubber(context);
@@ -205,14 +203,7 @@ final class LocalReplica implements Replica {
     }
     Running parts = running;
     return switch (request.getRequestCase()) {
-      case PROBE -> {
-        seconding.forget();
-        yield CompletableFuture.supplyAsync(() -> answerProbe(node, request), context.lane());
-      }
-      case SYNCED ->
-          readmission.serving()
-              ? seconding.onAsked(node, request.getSynced())
-              : CompletableFuture.completedFuture(PeerReply.getDefaultInstance());
+      case PROBE -> CompletableFuture.supplyAsync(() -> answerProbe(node, request), context.lane());
       case PLEDGE -> CompletableFuture.supplyAsync(() -> holdPledge(node, request), context.lane());
       case FETCH -> snapshotServer.fetch(request.getFetch());
       case VERIFY_SNAPSHOT -> {
@@ -273,7 +264,7 @@ final class LocalReplica implements Replica {
         .thenApply(
             reply -> {
               requireNotShunned(node);
-              return reply;
+              return request.hasVote() ? context.witnesses().keepers().addToVote(reply) : reply;
             });
   }
 
@@ -298,7 +289,7 @@ final class LocalReplica implements Replica {
     if (parts == null) {
       return Optional.empty();
     }
-    parts.node.onCommitShown(Math.max(driver.lastOffered(), seconding.toldThrough()));
+    parts.node.onCommitShown(driver.lastOffered());
     return readmission.legacy(parts.node.promised());
   }
 
@@ -329,6 +320,7 @@ final class LocalReplica implements Replica {
               parts.node.measureLag(nowNanos);
               parts.node.adoptMapsVoters();
               parts.node.paceElections(nowNanos);
+              driver.tick();
               if (driver.isMuted()
                   && readmission.mayLead()
                   && !context.witnesses().areOutOfReach()) {
@@ -352,17 +344,17 @@ final class LocalReplica implements Replica {
 
   private void startIfConfirmed() throws IOException {
     if (running == null && readmission.confirmed()) {
-      RaftNode node = new RaftNode(context, readmission, logAdapter);
+      RaftNode node = new RaftNode(context, readmission, logAdapter, clearance.lodging());
       Running parts =
           new Running(
               node,
               new InboundRaft(node, context),
-              new LeaderDuties(context, node, driver, clearance, seconding));
+              new LeaderDuties(context, node, driver, clearance));
       try {
         node.start(driver);
       } finally {
         running = parts;
-        driver.onStarted();
+        driver.onStarted(node);
       }
     }
   }

@@ -34,7 +34,6 @@ final class LogAdapter implements LogStorage {
   private static final long DROP_AFTER_MILLIS = 1_000;
 
   private final ReplicaContext context;
-  private final ReplicaContext.Task afterSync;
   private final SegmentLog log;
   private final Timer syncs;
   private long resets;
@@ -46,8 +45,7 @@ final class LogAdapter implements LogStorage {
 
   private final AtomicLong appendedBytes = new AtomicLong();
 
-  LogAdapter(ReplicaContext context, ReplicaContext.Task afterSync) {
-    this.afterSync = afterSync;
+  LogAdapter(ReplicaContext context) {
     this.context = context;
     this.log = context.store().log();
     this.syncers = context.services().workers();
@@ -138,7 +136,7 @@ final class LogAdapter implements LogStorage {
     }
     boolean synced = context.attempt(() -> log.append(records));
     onSyncEnded(startNanos);
-    return synced && context.attempt(afterSync) ? entries.size() : 0;
+    return synced ? entries.size() : 0;
   }
 
   private boolean mayOverlap(List<LogRecord> records) {
@@ -156,9 +154,7 @@ final class LogAdapter implements LogStorage {
             .whenComplete(
                 (_, failure) -> {
                   onSyncEnded(startNanos);
-                  if (failure == null) {
-                    context.attempt(afterSync);
-                  } else {
+                  if (failure != null) {
                     context.fail(Throwables.getRootCause(failure));
                   }
                 });

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.link.Links;
 import org.chainmail.consensus.machine.ShardMachine;
@@ -27,6 +28,7 @@ import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.LogRecord;
+import org.chainmail.consensus.storage.OpeningEntry;
 import org.chainmail.consensus.storage.PanelEntry;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.Snapshot;
@@ -53,10 +55,17 @@ final class MachineDriver extends StateMachineAdapter {
 
   private record Committed(long position, ByteBuffer command, @Nullable Closure done) {}
 
-  private final class Unmuting implements Closure {
+  private class Unmuting implements Closure {
     @Override
     public void run(Status outcome) {
       unmuting = false;
+    }
+  }
+
+  private final class Opened extends Unmuting {
+    @Override
+    public void run(Status outcome) {
+      opening = false;
     }
   }
 
@@ -64,17 +73,22 @@ final class MachineDriver extends StateMachineAdapter {
   private final ShardMachine machine;
   private final Clearance clearance;
   private final OutputGate gate;
+  private final Lodging lodging;
 
   /** The machine may be ahead of the log, after a restart or a snapshot taken while it ran. */
   private long skipThrough;
 
-  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<RaftNode> started = new CompletableFuture<>();
   private long lastCommand;
   private volatile long lastOffered;
   private ByteBuffer lastOfferedCommand = ByteBuffer.allocate(0);
   private volatile long leaderTerm;
   private volatile long mutedTerm;
   private volatile boolean unmuting;
+
+  /** An opening has been proposed, and a second would adopt the same commands again. */
+  private volatile boolean opening;
+
   private volatile CompletableFuture<Boolean> lastClearing =
       CompletableFuture.completedFuture(false);
 
@@ -84,10 +98,13 @@ final class MachineDriver extends StateMachineAdapter {
   /** How often the machine has been told that it leads. */
   private long spells;
 
+  private boolean hasWarned;
+
   MachineDriver(
       ReplicaContext context, ShardMachine machine, Clearance clearance, OutputGate gate) {
     this.gate = gate;
     this.clearance = clearance;
+    this.lodging = clearance.lodging();
     this.context = context;
     this.machine = machine;
     this.skipThrough = machine.appliedPosition();
@@ -105,7 +122,7 @@ final class MachineDriver extends StateMachineAdapter {
   /** Tries to lead again, once all that was proposed before has been applied. For one thread. */
   void unmute(Node node) {
     long term = mutedTerm;
-    if (term != 0 && !unmuting) {
+    if (term != 0 && !unmuting && !opening) {
       unmuting = true;
       node.apply(new Task(ByteBuffer.allocate(0), new Unmuting(), term));
     }
@@ -127,8 +144,24 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   /** The machine may now be told that it leads, because its proposals can be taken. */
-  void onStarted() {
-    started.complete(null);
+  void onStarted(RaftNode node) {
+    started.complete(node);
+  }
+
+  /** A term that began below level 4 is opened once the level has risen. */
+  void tick() {
+
+    long term = leaderTerm;
+    lodging.tick(term != 0);
+    if (term != 0 && lodging.mustOpen(term)) {
+      pauseIfStillIn(term);
+    }
+  }
+
+  private synchronized void pauseIfStillIn(long term) {
+    if (term == leaderTerm) {
+      pause(term);
+    }
   }
 
   @Override
@@ -138,6 +171,9 @@ final class MachineDriver extends StateMachineAdapter {
       lastOffered = batch.getLast().position;
       lastOfferedCommand = batch.getLast().command.duplicate();
       batch.forEach(this::adoptIfPanel);
+      batch.forEach(
+          entry ->
+              context.attempt(() -> lodging.marks().onCommitted(entry.position, entry.command)));
       if (leaderTerm != 0) {
         holdOutput();
       }
@@ -232,8 +268,9 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private void addLastingChanges(ByteBuffer command, List<ByteString> changes) throws IOException {
-    if (isForTheMachine(command)) {
-      changes.addAll(machine.lastingChangesOf(command.duplicate()));
+    ByteBuffer forMachine = OpeningEntry.commandIn(command);
+    if (forMachine.hasRemaining()) {
+      changes.addAll(machine.lastingChangesOf(forMachine));
     }
   }
 
@@ -248,11 +285,10 @@ final class MachineDriver extends StateMachineAdapter {
         addLastingChanges(entry.payload(), changes);
       }
     }
-  }
-
-  /** An empty command is a read barrier. */
-  private static boolean isForTheMachine(ByteBuffer command) {
-    return command.hasRemaining() && !PanelEntry.is(command);
+    // An opening may not be on this disk yet, and an old leader may have shown a rival of it.
+    if (OpeningEntry.is(lastOfferedCommand)) {
+      addLastingChanges(lastOfferedCommand, changes);
+    }
   }
 
   /** Lodged before any receipt leaves, so that no copy of the disks lacks one unnoticed. */
@@ -266,11 +302,12 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private void apply(long position, ByteBuffer command) throws IOException {
-    if (!isForTheMachine(command)) {
+    ByteBuffer forMachine = OpeningEntry.commandIn(command);
+    if (!forMachine.hasRemaining()) {
       return;
     }
     if (position > skipThrough) {
-      machine.apply(position, command.duplicate());
+      machine.apply(position, forMachine);
     }
     lastCommand = position;
   }
@@ -279,6 +316,7 @@ final class MachineDriver extends StateMachineAdapter {
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     Manifest.Builder draft =
         ((SnapshotAdapter.Writer) writer).manifest().setLastCommand(lastCommand);
+    lodging.marks().trail().ifPresent(draft::setTrail);
     ReplicaState state = context.store().state();
     Manifest manifest = (state.hasPanel() ? draft.setPanel(state.getPanel()) : draft).build();
     context
@@ -307,6 +345,7 @@ final class MachineDriver extends StateMachineAdapter {
     try (var held = (SnapshotAdapter.Reader) reader) {
       Snapshot snapshot = held.snapshot();
       lastCommand = snapshot.manifest().getLastCommand();
+      lodging.marks().restartAt(snapshot.manifest());
       return context.attempt(() -> catchUpWith(snapshot));
     }
   }
@@ -333,15 +372,22 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private synchronized void lead(long term) {
+    if (lodging.mustOpen(term)) {
+      open(term);
+      return;
+    }
+    lodging.onLeading(term);
     Position word = word(term);
     List<ByteString> changes = new ArrayList<>();
     boolean cleared =
         clearance.clear(word).join() && context.attempt(() -> addUnshownChanges(changes));
     if (!lodge(changes, word, cleared).join() || !context.attempt(clearance::onReceiptsResumed)) {
       mute(term);
+      lodging.catchUpWithKeepers(term, started.join());
       return;
     }
     spells++;
+    hasWarned = false;
     changesLodged = CompletableFuture.completedFuture(true);
     gate.open();
     if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
@@ -352,10 +398,34 @@ final class MachineDriver extends StateMachineAdapter {
     }
   }
 
+  /** The machine is told that it leads once the opening has been applied. */
+  private void open(long term) {
+    if (opening) {
+      pause(term);
+      return;
+    }
+    RaftNode node = started.join();
+    Optional<ByteBuffer> entry =
+        clearance.isBeyondDoubt(word(term)) ? lodging.open(term) : Optional.empty();
+    if (entry.isEmpty()) {
+      mute(term);
+      lodging.catchUpWithKeepers(term, node);
+      return;
+    }
+    opening = true;
+    pause(term);
+    node.apply(new Task(entry.get(), new Opened(), term));
+  }
+
   private void mute(long term) {
-    if (!isMuted()) {
+    if (!hasWarned) {
       log.warn("{} gives no receipts until a witness stands behind its log", context);
     }
+    hasWarned = true;
+    pause(term);
+  }
+
+  private void pause(long term) {
     mutedTerm = term;
     stopLeading();
   }

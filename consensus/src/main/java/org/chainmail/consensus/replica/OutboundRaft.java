@@ -118,6 +118,7 @@ final class OutboundRaft implements RpcClient {
                     context.lane().execute(answer);
                   }
                 });
+    node.lodging().onSent(request);
   }
 
   /** Shares the entries' bytes, which the link has copied by the time that it is answered. */
@@ -155,7 +156,11 @@ final class OutboundRaft implements RpcClient {
         .services()
         .links()
         .call(peer, request.build())
-        .thenApply(reply -> InboundRaft.parse(parser, reply.getData()));
+        .thenApply(
+            reply -> {
+              context.witnesses().keepers().onVote(reply);
+              return InboundRaft.parse(parser, reply.getData());
+            });
   }
 
   /** A voter that has been unplugged is reported to serve for a while, but commits stop at once. */

@@ -48,20 +48,6 @@ public interface OutsideRecord {
     return lodge(cluster, words, panel);
   }
 
-  /** Whether the last witness that a receipt needs is much further away than the first. */
-  default boolean isFarFrom(Panel panel) {
-    return false;
-  }
-
-  /** Lodges with the panel's nearest member alone, and gives its address. */
-  default CompletableFuture<Optional<String>> lodgeNearby(
-      ByteString cluster, Map<Integer, Position> words, Panel panel) {
-    return CompletableFuture.completedFuture(Optional.empty());
-  }
-
-  /** Another replica has lodged that commit there, which is as good as this node's own word. */
-  default void onLodgedByAnother(int key, Position committed, String witness) {}
-
   default Keepers keepers() {
     return Keepers.NONE;
   }

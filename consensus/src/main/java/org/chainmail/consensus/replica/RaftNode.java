@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
@@ -71,6 +72,7 @@ final class RaftNode extends NodeImpl {
   private final ReplicaContext context;
   private final Readmission readmission;
   private final LogAdapter log;
+  private final Lodging lodging;
   private final AtomicReference<Position> lastSent = new AtomicReference<>(Positions.START);
   private final AtomicLong commitShown = new AtomicLong();
   private final Lag applying = new Lag(Duration.ofSeconds(1));
@@ -84,13 +86,14 @@ final class RaftNode extends NodeImpl {
   private long awaitWinnerUntilNanos = System.nanoTime();
   private String lastLeader = "";
 
-  RaftNode(ReplicaContext context, Readmission readmission, LogAdapter log) {
+  RaftNode(ReplicaContext context, Readmission readmission, LogAdapter log, Lodging lodging) {
     super(
         Groups.name(context.group()) + "-" + instances.incrementAndGet(),
         PeerIds.of(context.self()));
     this.context = context;
     this.readmission = readmission;
     this.log = log;
+    this.lodging = lodging;
   }
 
   void start(MachineDriver driver) throws IOException {
@@ -132,6 +135,26 @@ final class RaftNode extends NodeImpl {
 
   Readmission readmission() {
     return readmission;
+  }
+
+  Lodging lodging() {
+    return lodging;
+  }
+
+  /** Steps down if that term is later. JRaft has no call for it, so it is asked for a vote. */
+  void takeTerm(long term) {
+    String self = getServerId().toString();
+    var _ =
+        handleRequestVoteRequest(
+            RequestVoteRequest.newBuilder()
+                .setGroupId(getGroupId())
+                .setServerId(self)
+                .setPeerId(self)
+                .setTerm(term)
+                .setLastLogTerm(0)
+                .setLastLogIndex(0)
+                .setPreVote(false)
+                .build());
   }
 
   Lock lock() {

@@ -170,6 +170,7 @@ final class Readmission {
             .setTerm(state.getTerm())
             .setLast(last)
             .setPanel(openPanel())
+            .setHeardTail(context.witnesses().keepers().heardTail())
             .setServing(serving);
     boolean leads =
         context.services().reports().state(context.self(), context.group())
@@ -382,6 +383,7 @@ final class Readmission {
     probing = false;
     awaitsWitnesses = false;
     replies.values().forEach(reply -> closing.onRivalTail(reply.getRivalTail()));
+    context.witnesses().keepers().onProbed(replies.values());
     ProbeReply own = describeTo(context.self());
     Answers answers = new Answers(context.self(), placement, own, replies);
     panel = answers.panel();
@@ -445,6 +447,9 @@ final class Readmission {
       awaitsWitnesses = committed.isEmpty();
       if (awaitsWitnesses) {
         return;
+      }
+      if (vouched.isEmpty()) {
+        context.witnesses().keepers().noteTailBeyond(found.position());
       }
       if (!lost && isExposed(found.position(), round)) {
         if (mayRestOnAStalePledge(placement, replies)) {

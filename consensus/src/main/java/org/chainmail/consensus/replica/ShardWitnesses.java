@@ -26,11 +26,17 @@ final class ShardWitnesses {
   private final ReplicaContext context;
   private final OutsideRecord outside;
   private final int shard;
+  private final ShardKeepers keepers;
 
   ShardWitnesses(ReplicaContext context) {
     this.context = context;
     this.shard = context.group();
     this.outside = shard == Groups.META ? OutsideRecord.NONE : context.services().outside();
+    this.keepers = new ShardKeepers(context, outside);
+  }
+
+  ShardKeepers keepers() {
+    return keepers;
   }
 
   /** The last that this replica has applied. A closed shard reuses no index, and so needs none. */
@@ -49,6 +55,9 @@ final class ShardWitnesses {
 
   CompletableFuture<Boolean> lodge(Position committed, List<ByteString> changes) {
     Panel panel = panelForReceipts();
+    if (context.isClosed() && keepers.areInUse()) {
+      outside.keepers().dropEntries(shard);
+    }
     int key = (context.isClosed() ? CLOSED : OPEN) | shard;
     Map<Integer, Position> words =
         panel.getFormerCount() == 0
@@ -57,22 +66,13 @@ final class ShardWitnesses {
     return outside.lodgeWith(changes, cluster(), words, panel);
   }
 
-  boolean areFar() {
-    return outside.isFarFrom(panel());
-  }
-
-  CompletableFuture<Optional<String>> lodgeNearby(Position committed) {
-    return outside.lodgeNearby(cluster(), Map.of(OPEN | shard, committed), panel());
-  }
-
-  void onLodgedByAnother(Position committed, String witness) {
-    outside.onLodgedByAnother(OPEN | shard, committed, witness);
-  }
-
   /** Every node's last commit, by the witnesses heard so far. An old map lacks the later hosts. */
   List<Position> heardSoFar() {
-    return Stream.of(OPEN, CLOSED)
-        .flatMap(kind -> outside.heardSoFar(cluster(), kind | shard).values().stream())
+    return Stream.of(
+            outside.heardSoFar(cluster(), OPEN | shard),
+            outside.heardSoFar(cluster(), CLOSED | shard),
+            keepers.commits())
+        .flatMap(words -> words.values().stream())
         .toList();
   }
 
@@ -105,7 +105,15 @@ final class ShardWitnesses {
     return outside
         .lodged(cluster(), PANEL_CHANGE | shard, panel)
         .map(changes -> WitnessRule.unlessReplaced(panel, changes.values()))
-        .flatMap(current -> outside.lodged(cluster(), kind | shard, current));
+        .flatMap(current -> outside.lodged(cluster(), kind | shard, current))
+        .map(words -> kind == OPEN ? withKeptCommits(words) : words);
+  }
+
+  /** The nodes' own words come a little after those that the keepers accept. */
+  private Map<String, Position> withKeptCommits(Map<String, Position> words) {
+    Map<String, Position> all = new HashMap<>(words);
+    keepers.commits().forEach((source, commit) -> all.merge(source, commit, Positions::max));
+    return all;
   }
 
   /** Whether this replica could give no receipt as leader, because it reaches too few. */

@@ -93,10 +93,9 @@ public record SetAsideReplica(Path folder) {
         if (record == null) {
           return;
         }
-        if (!record.isVoters()
-            && record.payload().hasRemaining()
-            && !PanelEntry.is(record.payload())) {
-          machine.apply(index, record.payload().slice());
+        ByteBuffer command = OpeningEntry.commandIn(record.payload());
+        if (!record.isVoters() && command.hasRemaining()) {
+          machine.apply(index, command);
         }
       }
     } finally {

@@ -1,16 +1,24 @@
 package org.chainmail.relay.lodging;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.keeping.KeeperFrames;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Acquaintance;
+import org.chainmail.wire.witness.KeeperAnswer;
+import org.chainmail.wire.witness.KeeperRequest;
+import org.chainmail.wire.witness.KeptRecord;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +27,9 @@ final class WitnessLink implements FrameHandler {
   interface Listener {
     /** Before any later answer counts. */
     void onTold(List<ByteString> lodgements);
+
+    /** Likewise. */
+    void onTold(WitnessLink link, KeptRecord record);
 
     /** The witness has had no word on it for a while, so it may have outlived a rollback. */
     void onInterrupted(WitnessLink link);
@@ -38,14 +49,16 @@ final class WitnessLink implements FrameHandler {
   /** Each answer counts for one part in this many of the usual round trip. */
   private static final int SMOOTHING = 8;
 
-  /** The shortest round trip is forgotten over about this many. */
-  private static final int FADING = 256;
+  private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private record Sent(long revision, long nanos) {}
+
+  private record Asked(Consumer<KeeperAnswer> onAnswer, long nanos) {}
 
   private final String address;
   private final Listener listener;
   private final Queue<Sent> unanswered = new ArrayDeque<>();
+  private final Queue<Asked> asked = new ArrayDeque<>();
   private @Nullable Connection connection;
   private boolean heard;
   private boolean ended;
@@ -58,7 +71,12 @@ final class WitnessLink implements FrameHandler {
   private long answers;
   private Acquaintance acquaintance = Acquaintance.getDefaultInstance();
   private long usualNanos;
-  private long shortestNanos;
+  private boolean flushIsDue;
+
+  /** A greeting, or its repeat, counts only once the records that follow it have come. */
+  private Lodgements telling = Lodgements.getDefaultInstance();
+
+  private int recordsDue;
 
   WitnessLink(String address, Listener listener) {
     this.address = address;
@@ -67,6 +85,7 @@ final class WitnessLink implements FrameHandler {
 
   FrameHandler open(Connection opened) {
     connection = opened;
+    opened.channel().config().setWriteBufferWaterMark(BUFFER);
     return this;
   }
 
@@ -100,14 +119,10 @@ final class WitnessLink implements FrameHandler {
 
   /** How long an answer will probably take. */
   long expectedNanos(long nowNanos) {
-    return unanswered.isEmpty()
-        ? usualNanos
-        : Math.max(usualNanos, nowNanos - unanswered.element().nanos);
-  }
-
-  /** Its distance, whatever the load. 0 until it has answered. */
-  long shortestNanos() {
-    return shortestNanos;
+    return Longs.max(
+        usualNanos,
+        unanswered.isEmpty() ? 0 : nowNanos - unanswered.element().nanos,
+        asked.isEmpty() ? 0 : nowNanos - asked.element().nanos);
   }
 
   void send(long revision, List<ByteString> changes, byte[] frame) {
@@ -120,12 +135,37 @@ final class WitnessLink implements FrameHandler {
     }
   }
 
+  boolean hasRoom() {
+    return heard && !ended && connection != null && connection.isWritable();
+  }
+
+  /** Requests that are made in one go leave together. */
+  void ask(KeeperRequest request, Consumer<KeeperAnswer> onAnswer) {
+    Connection open = Objects.requireNonNull(connection);
+    asked.add(new Asked(onAnswer, System.nanoTime()));
+    open.write(KeeperFrames.encode(request));
+    if (!flushIsDue) {
+      flushIsDue = true;
+      open.channel()
+          .eventLoop()
+          .execute(
+              () -> {
+                flushIsDue = false;
+                open.flush();
+              });
+    }
+  }
+
+  private int awaitedAnswers() {
+    return unanswered.size() + asked.size();
+  }
+
   /** A process that was resumed from a snapshot finds out only by writing that its link is gone. */
   void onTick(boolean pings) {
     if (connection == null || !heard) {
       return;
     }
-    unansweredTicks += unanswered.isEmpty() ? 0 : 1;
+    unansweredTicks += awaitedAnswers() == 0 ? 0 : 1;
     ticksSincePing += ticksSincePing == 0 ? 0 : 1;
     if (silentTicks() > MOST_UNANSWERED_TICKS) {
       end(new Disconnect(Disconnect.Reason.TIMED_OUT, "it answered nothing"));
@@ -157,7 +197,7 @@ final class WitnessLink implements FrameHandler {
     return earlier.pongs <= counted
         && counted <= earlier.pings
         && earlier.answers <= words
-        && words <= earlier.answers + earlier.unanswered.size();
+        && words <= earlier.answers + earlier.awaitedAnswers();
   }
 
   @Override
@@ -180,6 +220,24 @@ final class WitnessLink implements FrameHandler {
       throw new Disconnect(Disconnect.Reason.CLOSED, "it was given up while it was being dialled");
     }
     Lodgements said = Lodgements.parseFrom(frame.nioBuffer());
+    if (said.hasRecord()) {
+      listener.onTold(this, said.getRecord());
+      if (--recordsDue == 0) {
+        onWhole(telling);
+      }
+    } else if (recordsDue > 0) {
+      throw new Disconnect(Disconnect.Reason.MALFORMED, "it left out records that it announced");
+    } else if (said.getRecordsFollow() > 0) {
+      telling = said;
+      recordsDue = said.getRecordsFollow();
+    } else if (said.getAnswersCount() > 0) {
+      said.getAnswersList().forEach(this::onAnswer);
+    } else {
+      onWhole(said);
+    }
+  }
+
+  private void onWhole(Lodgements said) {
     if (said.getLodgementsCount() > 0) {
       listener.onTold(said.getLodgementsList());
     }
@@ -187,7 +245,8 @@ final class WitnessLink implements FrameHandler {
       heard = true;
       acquaintance = said.getAcquaintance();
       listener.onChange(this);
-    } else if (!said.getAcknowledges() && said.getLodgementsCount() > 0) {
+    } else if (!said.getAcknowledges()
+        && (said.getLodgementsCount() > 0 || said.getRecordsFollow() > 0)) {
       listener.onInterrupted(this);
     } else if (said.getAcknowledges() && !unanswered.isEmpty()) {
       onAnswer(unanswered.remove());
@@ -195,14 +254,23 @@ final class WitnessLink implements FrameHandler {
   }
 
   private void onAnswer(Sent answered) {
-    long tookNanos = System.nanoTime() - answered.nanos;
-    usualNanos += (tookNanos - usualNanos) / (kept == 0 ? 1 : SMOOTHING);
-    shortestNanos =
-        kept == 0 ? tookNanos : Math.min(tookNanos, shortestNanos + shortestNanos / FADING);
+    noteAnswer(answered.nanos);
     kept = answered.revision;
+    listener.onKept();
+  }
+
+  private void onAnswer(KeeperAnswer answer) {
+    Asked answered = asked.poll();
+    if (answered != null) {
+      noteAnswer(answered.nanos);
+      answered.onAnswer.accept(answer);
+    }
+  }
+
+  private void noteAnswer(long askedNanos) {
+    usualNanos += (System.nanoTime() - askedNanos - usualNanos) / (answers == 0 ? 1 : SMOOTHING);
     answers++;
     unansweredTicks = 0;
-    listener.onKept();
   }
 
   @Override

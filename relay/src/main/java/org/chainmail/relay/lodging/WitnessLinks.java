@@ -22,6 +22,7 @@ import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.UnlessRevoked;
 import org.chainmail.wire.transport.WebSocketClient;
+import org.chainmail.wire.witness.KeptRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class WitnessLinks implements WitnessLink.Listener {
   private final EventLoop loop;
   private final WebSocketClient client;
   private final Words words;
+  private final ToldWords told;
   private final Runnable onNews;
   private final Map<String, WitnessLink> links = new HashMap<>();
 
@@ -55,11 +57,17 @@ final class WitnessLinks implements WitnessLink.Listener {
   private volatile List<String> silentNames = List.of();
 
   WitnessLinks(
-      Identity identity, DirectoryMirror mirror, EventLoop loop, Words words, Runnable onNews) {
+      Identity identity,
+      DirectoryMirror mirror,
+      EventLoop loop,
+      Words words,
+      ToldWords told,
+      Runnable onNews) {
     this.identity = identity;
     this.mirror = mirror;
     this.loop = loop;
     this.words = words;
+    this.told = told;
     this.onNews = onNews;
     counted = new CountedWitnesses(mirror);
     names = new WitnessNames(() -> mirror.listedWitnesses().orElse(List.of()));
@@ -128,9 +136,7 @@ final class WitnessLinks implements WitnessLink.Listener {
         mirror.knowsWitnesses(),
         mirror.hasHeardTheAuthority(),
         counted.all(),
-        Map.copyOf(
-            Maps.transformValues(
-                Maps.filterValues(links, WitnessLink::isLive), WitnessLink::shortestNanos)),
+        Set.copyOf(Maps.filterValues(links, WitnessLink::isLive).keySet()),
         Set.copyOf(answered),
         continuity.doubts(),
         Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()));
@@ -178,6 +184,11 @@ final class WitnessLinks implements WitnessLink.Listener {
         lodgements.stream()
             .flatMap(bytes -> Lodgement.verify(bytes.toByteArray(), identity.trust()).stream())
             .toList());
+  }
+
+  @Override
+  public void onTold(WitnessLink link, KeptRecord record) {
+    told.note(link.address(), record);
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.chainmail.consensus.keeping.Keepers;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
-import org.chainmail.relay.lodging.Lodger.Request;
+import org.chainmail.frames.keeping.Word;
+import org.chainmail.frames.keeping.Word.Mark;
+import org.chainmail.protocol.Level;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.ListedWitness;
@@ -41,19 +44,22 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
   @VisibleForTesting final EventLoop loop = thread.next();
   private final DirectoryMirror mirror;
   private final Words words;
+  private final ToldWords told;
   private final Lodger lodger;
+  private final Keepers keepers = new LinkedKeepers();
   private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
   private final Timer waits = Timings.queueWait(meters, "witnesses");
 
   // Guarded by this.
-  private List<Request> arrived = new ArrayList<>();
+  private List<Supplier<Errand>> arrived = new ArrayList<>();
   private boolean closed;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
   public WitnessedPositions(Identity identity, DirectoryMirror mirror) {
     this.mirror = mirror;
     words = new Words(identity.certificate().subject());
-    lodger = new Lodger(identity, mirror, loop, words);
+    told = new ToldWords(identity.trust());
+    lodger = new Lodger(identity, mirror, loop, words, told);
     loop.scheduleWithFixedDelay(lodger::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -69,74 +75,64 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     if (!canLodge(panel)) {
       return CompletableFuture.completedFuture(false);
     }
-    Predicate<String> among =
-        witness ->
-            panel.getMembersCount() == 0
-                || panel.getMembersList().contains(witness)
-                || panel.getFormerList().contains(witness)
-                || Collections.disjoint(panel.getMembersList(), lodger.reach(panel).listed());
-
-    Timer.Sample asked = Timer.start();
-    return ask(
-            cluster,
-            positions,
-            changes,
-            among,
-            keepers -> lodger.reach(panel).areEnoughForReceipt(keepers, panel))
-        .thenApply(
-            keepers -> {
-              asked.stop(waits);
-              return keepers.isPresent();
-            });
-  }
-
-  @Override
-  public boolean isFarFrom(Panel panel) {
-    return reach().isFarFrom(panel);
-  }
-
-  @Override
-  public CompletableFuture<Optional<String>> lodgeNearby(
-      ByteString cluster, Map<Integer, Position> positions, Panel panel) {
-    if (panel.getMembersCount() == 0 || !canLodge(panel)) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    List<String> members = panel.getMembersList();
-    return ask(
-            cluster,
-            positions,
-            List.of(),
-            members::contains,
-            keepers -> !Collections.disjoint(keepers, members))
-        .thenApply(keepers -> keepers.flatMap(some -> some.stream().findAny()));
-  }
-
-  @Override
-  public synchronized void onLodgedByAnother(int key, Position committed, String witness) {
-    if (!closed) {
-      loop.execute(() -> lodger.onLodgedByAnother(key, committed, witness));
-    }
-  }
-
-  private synchronized CompletableFuture<Optional<Set<String>>> ask(
-      ByteString cluster,
-      Map<Integer, Position> positions,
-      List<ByteString> changes,
-      Predicate<String> among,
-      Predicate<Set<String>> enough) {
-    if (closed) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
     words.belongTo(cluster);
-    arrived.add(new Request(positions, changes, among, enough, new CompletableFuture<>()));
-    if (arrived.size() == 1) {
-      loop.execute(() -> lodger.lodge(takeArrived()));
-    }
-    return arrived.getLast().keepers();
+    Timer.Sample asked = Timer.start();
+    return ask(false, done -> lodger.lodge(positions, changes, panel, done))
+        .whenComplete((_, _) -> asked.stop(waits));
   }
 
-  private synchronized List<Request> takeArrived() {
-    List<Request> taken = arrived;
+  @Override
+  public Keepers keepers() {
+    return keepers;
+  }
+
+  private final class LinkedKeepers implements Keepers {
+    @Override
+    public boolean areInUse() {
+      return mirror.directory().level().isAtLeast(Level.FOUR);
+    }
+
+    @Override
+    public CompletableFuture<Answers> fence(Ask ask, long ballot) {
+      return ask(new Answers(false, Map.of()), done -> lodger.keepers().fence(ask, ballot, done));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> lodge(Ask ask, Word word, Predicate<Mark> mayReplace) {
+      if (!canLodge(ask.panel())) {
+        return CompletableFuture.completedFuture(false);
+      }
+      Timer.Sample asked = Timer.start();
+      return ask(false, done -> lodger.keepers().lodge(ask, word, mayReplace, done))
+          .whenComplete((_, _) -> asked.stop(waits));
+    }
+
+    @Override
+    public List<Word> told(ByteString cluster, int shard) {
+      return told.of(cluster, shard);
+    }
+
+    @Override
+    public void dropEntries(int shard) {
+      lodger.keepers().dropEntries(shard);
+    }
+  }
+
+  private synchronized <T> CompletableFuture<T> ask(
+      T ifClosed, Function<CompletableFuture<T>, Errand> errand) {
+    if (closed) {
+      return CompletableFuture.completedFuture(ifClosed);
+    }
+    CompletableFuture<T> done = new CompletableFuture<>();
+    arrived.add(() -> errand.apply(done));
+    if (arrived.size() == 1) {
+      loop.execute(() -> lodger.start(takeArrived().stream().map(Supplier::get).toList()));
+    }
+    return done;
+  }
+
+  private synchronized List<Supplier<Errand>> takeArrived() {
+    List<Supplier<Errand>> taken = arrived;
     arrived = new ArrayList<>();
     return taken;
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ReachTest {
   private static final List<String> THREE = List.of("a", "b", "c");
   private static final Panel PANEL = Panel.newBuilder().addAllMembers(THREE).build();
-  private static final Map<String, Long> TWO_NEAR = Map.of("a", 1L, "b", 1L);
+  private static final Set<String> TWO_NEAR = Set.of("a", "b");
 
   @Test
   void aNodeThatHadLostEveryLinkHearsItsWholePanelHoweverLongThatTakes() {
@@ -31,9 +31,7 @@ class ReachTest {
   @Test
   void aRestartHearsItsWholePanelHoweverLongThatTakes() {
     assertThat(reach(THREE, TWO_NEAR).hasHeardEnough(PANEL)).isFalse();
-    assertThat(
-            reach(List.of("a", "b", "c", "d"), Map.of("a", 1L, "b", 1L, "c", 1L))
-                .hasHeardEnough(PANEL))
+    assertThat(reach(List.of("a", "b", "c", "d"), Set.of("a", "b", "c")).hasHeardEnough(PANEL))
         .isTrue();
   }
 
@@ -55,19 +53,12 @@ class ReachTest {
   @Test
   void aWitnessThatHasLeftTheListIsNeitherCountedNorAwaited() {
     assertThat(reach(List.of("a", "c", "d"), TWO_NEAR).canLodge(PANEL)).isFalse();
-    assertThat(reach(List.of("a", "d", "e"), Map.of("a", 1L)).canLodge(PANEL)).isTrue();
+    assertThat(reach(List.of("a", "d", "e"), Set.of("a")).canLodge(PANEL)).isTrue();
   }
 
-  @Test
-  void followersHelpOnlyIfTheSecondWitnessIsInAnotherSite() {
-    long site = 12_000_000;
-    assertThat(reach(THREE, Map.of("a", 1L, "b", 1L, "c", site)).isFarFrom(PANEL)).isFalse();
-    assertThat(reach(THREE, Map.of("a", 1L, "b", site, "c", site)).isFarFrom(PANEL)).isTrue();
-  }
-
-  private static Reach reach(List<String> listed, Map<String, Long> live) {
+  private static Reach reach(List<String> listed, Set<String> live) {
     Map<String, Doubt> none = Map.of("a", new Doubt(Set.of(), Set.of()));
-    return new Reach(true, true, listed, live, live.keySet(), none, Set.of());
+    return new Reach(true, true, listed, live, live, none, Set.of());
   }
 
   private static Reach afterABreak(Set<String> unheard, String... unbroken) {

@@ -420,17 +420,6 @@ class WitnessedPositionsTest {
     assertThat(node.lodge(CLUSTER, Map.of(0, FAR), allThree()).get()).isTrue();
   }
 
-  @Test
-  void aFollowersWordCountsOnlyIfItReachesTheCommit(@TempDir Path folder) throws Exception {
-    WitnessedPositions node = nodeWithThreeWitnesses(folder);
-    hung = Set.of(1, 2);
-    node.onLodgedByAnother(0, NEAR, witnesses.get(1).toString());
-    node.onLodgedByAnother(0, FAR, witnesses.get(0).toString());
-
-    assertThat(node.lodge(CLUSTER, Map.of(0, NEAR), allThree()).join()).isTrue();
-    assertThat(node.lodge(CLUSTER, Map.of(0, FAR), allThree()).join()).isFalse();
-  }
-
   /** After a silence it would have to hear every witness again before it led its first shard. */
   @Test
   void aNodeThatHasNoReplicaYetKeepsItsLinksFromFallingSilent() throws IOException {

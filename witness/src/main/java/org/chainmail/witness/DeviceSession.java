@@ -434,6 +434,7 @@ final class DeviceSession implements FrameHandler {
             .setTakesInquiries(!greeted)
             .setTakesShortReports(!greeted && rounds.directory().level().isAtLeast(Level.FOUR))
             .setWitnessList(greeted ? 0 : rounds.routes().ownership().fingerprint())
+            .addAllZone(greeted ? List.of() : rounds.routes().ownership().zone())
             .addAllAnswers(answers)
             .setCrowded(rounds.isCrowded())
             .setDevices(rounds.isCrowded() ? rounds.devices() : 0)

@@ -30,6 +30,7 @@ public final class Ownership {
   private final String ownName;
   private final int position;
   private final long fingerprint;
+  private final List<Long> zone;
   private final List<List<Integer>> owners;
   private final Map<Way, Share> shares = new HashMap<>();
 
@@ -39,6 +40,12 @@ public final class Ownership {
     this.ownName = ownName;
     position = Lists.transform(witnesses, ListedWitness::name).indexOf(ownName);
     fingerprint = Addresses.fingerprint(Lists.transform(witnesses, ListedWitness::address));
+    String ownZone = position < 0 ? "" : witnesses.get(position).zone();
+    zone =
+        witnesses.stream()
+            .filter(it -> !ownZone.isEmpty() && it.zone().equals(ownZone))
+            .map(it -> Addresses.fingerprint(List.of(it.address())))
+            .toList();
     owners =
         witnesses.size() > 1
             ? Pairing.of(Lists.transform(witnesses, ListedWitness::zone))
@@ -62,6 +69,11 @@ public final class Ownership {
 
   long fingerprint() {
     return fingerprint;
+  }
+
+  /** A fingerprint of each address in this witness's zone. */
+  List<Long> zone() {
+    return zone;
   }
 
   String ownName() {

@@ -90,6 +90,7 @@ public final class WitnessRounds
   private Dossier lastDossier = Dossier.getDefaultInstance();
   private Optional<FollowedRoles> roles = Optional.empty();
   private Optional<ShortReports> shortReports = Optional.empty();
+  private List<Long> zone = List.of();
   private boolean briefed;
   private boolean overdue;
   private boolean hurried;
@@ -328,7 +329,12 @@ public final class WitnessRounds
     return hurried;
   }
 
-  /** A device does not know which witnesses were lost with its own. */
+  @Override
+  public boolean mayBeLostToo(HostAndPort address) {
+    return briefed && zone.contains(Addresses.fingerprint(List.of(address)));
+  }
+
+  /** Witnesses of other zones may have been lost as well. */
   @Override
   public boolean isBlind() {
     return (overdue && !crowded) || inquiries.holdUpAChange();
@@ -455,6 +461,7 @@ public final class WitnessRounds
     }
     reconciler.onBulletin(bulletin);
     bulletin.getDossiersList().forEach(this::onDossier);
+    zone = bulletin.getWitnessList() == 0 ? zone : bulletin.getZoneList();
     witnesses.onWitnessKnows(bulletin.getWitnessList());
     bulletin
         .getAnswersList()

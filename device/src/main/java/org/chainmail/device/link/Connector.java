@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,11 @@ public final class Connector<F> implements ServerLink.Holder<F> {
 
     /** Whether several of the first addresses may all be in one lost site, for all it knows. */
     default boolean isBlind() {
+      return false;
+    }
+
+    /** Whether that server may have fallen silent with the present one, and so comes last. */
+    default boolean mayBeLostToo(HostAndPort address) {
       return false;
     }
 
@@ -306,6 +312,7 @@ public final class Connector<F> implements ServerLink.Holder<F> {
     servers = order.size();
     refusalsThisRound = 0;
     Collections.rotate(order, -(order.indexOf(lastUsed) + 1));
+    order.sort(Comparator.comparing(owner::mayBeLostToo));
     if (isSampling()) {
       // The first stays, so that a user's devices end up together. The others take turns.
       Collections.rotate(order.subList(1, servers), 1 - refusedRounds.failures());

@@ -16,18 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wards hold reports of which the listener has no notes. */
 class ForgottenPostsTest extends Laboratory {
-  private static final String OLD_HEADING =
-      "Okafor, Ada · H123 · 7N\n%sUE · taken 2027-01-08 08:30 · order A1\n";
-
   @ParameterizedTest
   @ValueSource(strings = {"", "PRELIMINARY · ", "CORRECTED · "})
   void anOldResultIsMarkedAndKeptWhateverSpecimenOrClockItsCorrectionHas(String status)
       throws Exception {
-    chat.saved.add(
-        new Sent(
-            PaperChat.idOf("7N"),
-            SendId.random(),
-            Content.of(OLD_HEADING.formatted(status) + "G: 2.1")));
+    String heading =
+        "Okafor, Ada · H123 · 7N\n" + status + "UE · taken 2027-01-08 08:30 · order A1\n";
+    chat.saved.add(new Sent(PaperChat.idOf("7N"), SendId.random(), Content.of(heading + "G: 2.1")));
 
     post(report(20, "C", "G||6.6||||||C"), report(10, "F", "G||9.9||||||F|||202701080850"));
 
@@ -35,7 +30,7 @@ class ForgottenPostsTest extends Laboratory {
         .containsExactly(
             "The laboratory sent a CORRECTED report at 2027-01-08 09:20: see #1",
             "The laboratory sent a FINAL report at 2027-01-08 09:10: see #2");
-    String kind = status.isEmpty() ? "another" : "a " + status.split(" ")[0];
+    String kind = status.isEmpty() ? "another" : "a " + status.replace(" · ", "");
     assertThat(marksOn("G: 6.6")).contains("The laboratory sent " + kind + " report: see #0");
     assertThat(chat.saved).allMatch(it -> it.content().corrects().isEmpty());
   }

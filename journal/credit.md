@@ -1,11 +1,9 @@
 # Credit in place of windows
 
-This is a design and its model. It is not built yet, and the list at the end says what is left.
-
 ## The problem
 
-Each gateway loop keeps a `Window` for each shard and each of three lanes, and sizes it by how late its probes come back. That is 864 estimators for the hospital, and each sees only the sum of the path, the disk and every queue.
-So a slow disk looks like an overload, a takeover looks like a surge, and each got a rule of its own. With a site cut off at a million devices, sends stood for seconds at gateways while the sequencer's queue stayed under 10 ms.
+Each gateway loop kept a `Window` for each shard and each of three lanes, and sized it by how late its probes came back. That was 864 estimators for the hospital, and each saw only the sum of the path, the disk and every queue.
+So a slow disk looked like an overload, a takeover looked like a surge, and each got a rule of its own. With a site cut off at a million devices, sends stood for seconds at gateways while the sequencer's queue stayed under 10 ms.
 In the [first traced run](where-the-time-goes.md), turnstiles were 825 ms of the slowest 1%'s 2,700.
 
 ## Options
@@ -44,10 +42,26 @@ Equal shares did well enough in every case, so gateways need not report their ba
 - Its links are steady and its gateways equally loaded. On starved hosts a hop took 200 ms at times, and one feed can need a whole budget. So a loop needs a floor of about 64 units, and the leader should divide the budget among those who are using theirs.
 - The leader is one processor, so rule 2's wait for the applying thread is not modelled. Nor are repeats, races, a full network, or today's `Window`, whose cases are in `TurnstileTest`.
 
-## What is left
+## What was built
 
-1. Let a probe be echoed when it is taken, if its gateway is over half its share. The echo after the commit stays, since it tells a gateway which sends it may forget.
-2. Give the sequencer the age of the oldest command that is committed and not applied.
-3. Keep one count for each gateway and shard, and one queue for each loop and shard, in the order of sends, awaited reads, syncs and files.
-4. Delete `Window`, the slices after an election and `onTakeOver`. Then time `Shortage`, `StandingQueue`, `Haste` and `FilePace` each by itself, and keep only what gains.
-5. Hold it to `TurnstileTest`'s cases, `lab/capped`, `surge.json` and `rising-shift.json`.
+| | |
+|---|---|
+| A loop's credit | 64 units for each shard and kind of traffic, without asking. Only work that a probe follows counts, so a loop without credit always has an echo coming. `Window` needed a rule for that |
+| Running low | A loop that has used half of that, or has requests waiting, says so in its probes. Those behind sends are then echoed twice: as the sequencer takes them, and after the commit. A calm shard sends no more echoes than before |
+| The budget | 1,800 units of sends, divided among the loops that ran low in the last 200 ms. Other kinds get 720, and a loop that runs low on an earlier kind counts as three |
+| Rule 2 | The sequencer proposes nothing while 3 MB are not yet applied. That needs no measure of the applying thread, and also covers a full disk or link |
+| Rule 3 | Not built. An echo waits behind the pushes, on the link and in the loop, so a gateway that is behind gets its credit back late, and never stops altogether |
+
+It replaced `Window`, with its calm rate, its quickest path, its giving way and its growth at a takeover, and the 16 timed slices in which an election's backlog left.
+
+## Wrong guesses
+
+- **That half the credit in use was sign enough of wanting more.** Echoes come in bunches, so a loop with a backlog looked idle for a moment, was given the usual 64 in place of its share of 8, and syncs took a quarter of a shard from the sends.
+- **That a loop could count as wanting for a second.** A ward's new key makes every loop ask at once, and the one that still had work then got a twentieth of the budget. With one shard at full load on virtual machines, 1% of probes followed a wait of over 100 ms.
+  Sends were not among them, by the trace. That this was the cause is inferred, and `TurnstileTest` shows the effect.
+- **A budget of 2,048.** Shares are rounded up to whole probes, so over 200 ms gathered in the test's leader.
+
+## What it gives up
+
+A fixed budget fills a path of 180 ms at 10,000 sends a second, and no more. A window could grow to 4,096 for each loop.
+After an election a loop's backlog past 64 waits for one round trip. While a leader of 0.6.0 serves, each loop has only the usual credit.

@@ -48,6 +48,15 @@ final class Frames {
     return buffer.slice(0, size());
   }
 
+  /** From the start of a frame, the first offset at or past another where a frame ends. */
+  static int boundary(ByteBuffer frames, int from, long wanted) {
+    int offset = wanted < frames.limit() ? from : frames.limit();
+    while (offset < Math.min(wanted, frames.limit())) {
+      offset += HEADER_BYTES + frames.getInt(offset);
+    }
+    return offset;
+  }
+
   /** Keeps its memory, but gives back in steps what a burst has taken. */
   void clear() {
     boolean oversized = buffer.capacity() > Math.max(1 << 20, 16L * size());

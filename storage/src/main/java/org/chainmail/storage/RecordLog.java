@@ -1,7 +1,5 @@
 package org.chainmail.storage;
 
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.NavigableMap;
@@ -18,10 +16,8 @@ import org.jspecify.annotations.Nullable;
  * more may rewrite.
  */
 public final class RecordLog implements AutoCloseable {
-  /** A file is sealed once it is this large, which bounds what a rewrite must copy. */
+  /** The size at which a file is sealed, for a log that is never rewritten. */
   public static final long FILE_BYTES = 128 << 20;
-
-  private static final int DRAFT_BUFFER_BYTES = 4 << 20;
 
   /** It may keep the record. */
   public interface Visitor {
@@ -35,6 +31,7 @@ public final class RecordLog implements AutoCloseable {
 
   private final Folder folder;
   private final Segments segments;
+  private final long fileBytes;
 
   /** The records in memory are those that have been cut for flushing, and then the open ones. */
   private Frames flushing = new Frames();
@@ -49,7 +46,13 @@ public final class RecordLog implements AutoCloseable {
 
   /** Opens the records before an address that an earlier {@link #cut} gave, or none for 0. */
   public RecordLog(Folder folder, String name, long end) {
+    this(folder, name, end, FILE_BYTES);
+  }
+
+  /** A file is sealed once it has a size, which bounds what a rewrite must copy. */
+  public RecordLog(Folder folder, String name, long end, long fileBytes) {
     this.folder = folder;
+    this.fileBytes = fileBytes;
     segments = new Segments(folder, name);
     segments.delete(end, Long.MAX_VALUE);
     folder.syncNames();
@@ -108,29 +111,12 @@ public final class RecordLog implements AutoCloseable {
         }
       }
     }
-    while (true) {
-      Segment segment = segments.shared(address);
-      try {
-        return segment.read(address);
-      } catch (StorageException e) {
-        if (e.kind() != StorageException.Cause.CLOSED) { // Else it was replaced, or made room.
-          throw e;
-        }
-      }
-    }
+    return segments.read(address);
   }
 
   /** Visits flushed records from one address until another is reached. Gives the next record's. */
   public long scan(long from, long before, Visitor visitor) {
-    long address = from;
-    while (address < Math.min(before, flushedEnd)) {
-      // In this order, a merge in between leaves a limit that lies within the file.
-      long limit = Math.min(Math.min(before, flushedEnd), segments.startAfter(address));
-      try (Segment segment = segments.openAt(address)) {
-        address = segment.scan(address, limit, visitor);
-      }
-    }
-    return address;
+    return segments.scan(from, Math.min(before, flushedEnd), visitor);
   }
 
   /** Sets the records so far apart for {@link #flush}, which must follow. Gives their end. */
@@ -144,15 +130,18 @@ public final class RecordLog implements AutoCloseable {
 
   /** Makes the records before the last cut durable. */
   public void flush() {
-    if (flushing.size() > 0) {
-      write(flushing.bytes());
+    ByteBuffer frames = flushing.bytes();
+    for (int from = 0, before; from < frames.limit(); from = before) {
+      long room = fileBytes - (flushedEnd + from - sealedEnd);
+      before = Frames.boundary(frames, from, from + room);
+      write(frames.slice(from, before - from));
+      if (before - from >= room) {
+        sealAt(flushedEnd + before);
+      }
     }
     synchronized (this) {
       flushedEnd = openFrom;
       flushing.clear();
-    }
-    if (flushedEnd - sealedEnd >= FILE_BYTES) {
-      seal();
     }
   }
 
@@ -169,10 +158,14 @@ public final class RecordLog implements AutoCloseable {
 
   /** Later records will go to a new file. */
   public void seal() {
+    sealAt(flushedEnd);
+  }
+
+  private void sealAt(long address) {
     if (growing != null) {
       growing.close();
       growing = null;
-      sealedEnd = flushedEnd;
+      sealedEnd = address;
     }
   }
 
@@ -200,41 +193,20 @@ public final class RecordLog implements AutoCloseable {
    * crash leaves either. The owner must have stored an end that is past them.
    */
   public void rewrite(long from, long before, Editor editor) {
-    try (Folder.File draft = segments.createDraft()) {
-      draft.append(ByteBuffer.wrap(new byte[] {Segment.REWRITTEN}));
-      Frames frames = new Frames();
-      ByteArrayDataOutput directory = ByteStreams.newDataOutput();
-      long[] written = {Segment.FIRST_OFFSET};
-      scan(
-          from,
-          before,
-          (address, record) -> {
-            directory.writeLong(address);
-            directory.writeInt(Math.toIntExact(written[0] + frames.size()));
-            frames.add(address, editor.edit(address, record));
-            if (frames.size() >= DRAFT_BUFFER_BYTES) {
-              written[0] += frames.size();
-              drain(frames, draft);
-            }
-          });
-      directory.writeLong(before);
-      directory.writeInt(Math.toIntExact(written[0] + frames.size()));
-      drain(frames, draft);
-      byte[] listings = directory.toByteArray();
-      draft.append(ByteBuffer.wrap(listings));
-      int count = listings.length / Segment.LISTING_BYTES - 1;
-      draft.append(ByteBuffer.allocate(Integer.BYTES).putInt(0, count));
-      draft.sync();
-    }
-    segments.replace(from, before);
+    segments.rewrite(from, before, editor);
   }
 
-  /** Syncs as it goes, so that the replicated log's syncs never wait behind a large one. */
-  private void drain(Frames frames, Folder.File draft) {
-    segments.requireOpen();
-    draft.append(frames.bytes());
-    draft.sync();
-    frames.clear();
+  /** Likewise replaces one of them with several of the size at which it now seals them. */
+  public void split(long from, long before) {
+    segments.split(from, before, fileBytes);
+  }
+
+  public long fileBytes() {
+    return fileBytes;
+  }
+
+  Segments segments() {
+    return segments;
   }
 
   /** Drops what is not flushed. */

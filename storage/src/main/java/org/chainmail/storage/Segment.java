@@ -61,11 +61,20 @@ final class Segment implements AutoCloseable {
   /** Drops what follows an address, and checks that the file then ends there. */
   void endAt(long address) {
     long size = offsetOf(address);
-    if (!rewritten && file.size() > size) {
+    if (!rewritten && file.size() >= size) {
       file.truncate(size);
-      file.sync();
+      file.sync(); // Even if it was short enough, since a killed process may have cut it.
     }
     requireEnd(address);
+  }
+
+  /** The address before which it answers for all. Only a rewritten file says. */
+  long listedEnd() {
+    long end = rewritten ? listing(count).getLong() : start;
+    if (end <= start) {
+      throw damage("lists no end");
+    }
+    return end;
   }
 
   void requireEnd(long address) {

@@ -1,11 +1,14 @@
 package org.chainmail.storage;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The files of a {@link RecordLog}, each named by its first address. Thread-safe. */
@@ -17,6 +20,9 @@ final class Segments {
 
   /** A finished draft, named by the addresses of the files that it must replace. */
   private static final String READY = ".ready";
+
+  /** A later part of a file that is being split. It counts once the first part is ready. */
+  private static final String PIECE = ".piece";
 
   private static final int MOST_OPEN = 64;
 
@@ -39,13 +45,15 @@ final class Segments {
         measure(numberIn(found, 0));
       }
     }
-    for (String found : names) {
-      if (found.endsWith(READY)) {
-        swapIn(found);
-      } else if (found.endsWith(DRAFT)) {
-        folder.delete(found);
-      }
-    }
+    List<Long> pieces =
+        names.stream().filter(n -> n.endsWith(PIECE)).map(n -> numberIn(n, 0)).toList();
+    names.stream().filter(n -> n.endsWith(DRAFT)).forEach(folder::delete);
+    names.stream()
+        .filter(n -> n.endsWith(READY))
+        .findAny()
+        .ifPresentOrElse(
+            ready -> swapIn(ready, pieces),
+            () -> pieces.forEach(start -> folder.delete(prefix + start + PIECE)));
   }
 
   private long numberIn(String name, int place) {
@@ -58,6 +66,11 @@ final class Segments {
 
   synchronized NavigableMap<Long, Long> sizes() {
     return new TreeMap<>(sizes);
+  }
+
+  /** Of the files that start in a range. */
+  synchronized NavigableMap<Long, Long> sizes(long from, long before) {
+    return new TreeMap<>(sizes.subMap(from, before));
   }
 
   synchronized void onGrown(long start, long size) {
@@ -75,8 +88,51 @@ final class Segments {
     return folder.create(nameOf(start));
   }
 
+  ByteBuffer read(long address) {
+    while (true) {
+      Segment segment = shared(address);
+      try {
+        return segment.read(address);
+      } catch (StorageException e) {
+        if (e.kind() != StorageException.Cause.CLOSED) { // Else it was replaced, or made room.
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Visits the records from one address until another is reached. Gives the next record's. */
+  long scan(long from, long before, RecordLog.Visitor visitor) {
+    long address = from;
+    while (address < before) {
+      long limit;
+      Segment opened;
+      synchronized (this) { // Or a merge or split in between could move the file's end.
+        limit = Math.min(before, startAfter(address));
+        opened = openAt(address);
+      }
+      try (Segment segment = opened) {
+        address = segment.scan(address, limit, visitor);
+      }
+    }
+    return address;
+  }
+
+  /** Gives the end of the rewritten file that must start here. Reads it all if it is named. */
+  long check(long start, Set<String> toRead) {
+    if (startOf(start) != start) {
+      throw missing(start);
+    }
+    try (Segment segment = openAt(start)) {
+      if (toRead.contains(segment.name())) {
+        segment.checkRecordsBefore(segment.listedEnd());
+      }
+      return segment.listedEnd();
+    }
+  }
+
   /** Another thread may close it at any time. */
-  synchronized Segment shared(long address) {
+  private synchronized Segment shared(long address) {
     Segment segment = open.computeIfAbsent(startOf(address), this::openAt);
     if (open.size() > MOST_OPEN) {
       open.pollFirstEntry().getValue().close();
@@ -95,13 +151,17 @@ final class Segments {
     return Objects.requireNonNullElse(sizes.higherKey(address), Long.MAX_VALUE);
   }
 
-  private long startOf(long address) {
+  synchronized long startOf(long address) {
     requireOpen();
     Long start = sizes.floorKey(address);
     if (start == null) {
-      throw new StorageException(StorageException.Cause.DAMAGE, nameOf(address) + " is missing");
+      throw missing(address);
     }
     return start;
+  }
+
+  private StorageException missing(long start) {
+    return new StorageException(StorageException.Cause.DAMAGE, nameOf(start) + " is missing");
   }
 
   /** Deletes the files that start in a range. */
@@ -117,28 +177,70 @@ final class Segments {
     }
   }
 
-  synchronized Folder.File createDraft() {
-    requireOpen();
-    return folder.create(prefix + DRAFT);
+  /** Replaces some neighbouring files with one. */
+  void rewrite(long from, long before, RecordLog.Editor editor) {
+    try (SegmentDraft draft = createDraft()) {
+      scan(from, before, (address, record) -> draft.add(address, editor.edit(address, record)));
+      draft.finish(before);
+    }
+    replace(from, before, List.of());
   }
 
-  /** Puts the synced draft in place of the files that start in a range. */
-  synchronized void replace(long from, long before) {
+  /** Replaces one file with several of about a size. */
+  void split(long from, long before, long pieceBytes) {
+    List<Long> pieces = new ArrayList<>();
+    SegmentDraft[] draft = {createDraft()};
+    try {
+      scan(
+          from,
+          before,
+          (address, record) -> {
+            if (draft[0].bytes() >= pieceBytes) {
+              draft[0].finish(address);
+              draft[0].close();
+              draft[0] = createDraft(address + PIECE);
+              pieces.add(address);
+            }
+            draft[0].add(address, record);
+          });
+      draft[0].finish(before);
+    } finally {
+      draft[0].close();
+    }
+    folder.syncNames();
+    replace(from, pieces.isEmpty() ? before : pieces.getFirst(), pieces);
+  }
+
+  SegmentDraft createDraft() {
+    return createDraft(DRAFT);
+  }
+
+  private synchronized SegmentDraft createDraft(String ending) {
+    requireOpen();
+    return new SegmentDraft(this, folder.create(prefix + ending));
+  }
+
+  /** Puts the finished draft in place of the files that start in a range, and adds any pieces. */
+  synchronized void replace(long from, long before, List<Long> pieces) {
     requireOpen();
     String ready = prefix + from + "-" + before + READY;
     try {
       folder.rename(prefix + DRAFT, ready);
-      swapIn(ready);
+      swapIn(ready, pieces);
     } catch (RuntimeException e) {
       close(); // Files may be missing until the next start, and no snapshot must be made of that.
       throw e;
     }
   }
 
-  private void swapIn(String ready) {
+  private void swapIn(String ready, List<Long> pieces) {
     long from = numberIn(ready, 0);
     folder.syncNames(); // At a start too, since a killed process may not have synced that name.
     delete(from, numberIn(ready, 1));
+    for (long start : pieces) {
+      folder.rename(prefix + start + PIECE, nameOf(start));
+      measure(start);
+    }
     folder.syncNames();
     folder.rename(ready, nameOf(from));
     folder.syncNames();

@@ -154,6 +154,49 @@ class RecordLogTest {
     assertThat(calls.subList(0, calls.indexOf("delete"))).contains("syncNames");
   }
 
+  @Test
+  void aLargeFlushIsSpreadOverFilesOfTheRightSize() {
+    try (RecordLog log = new RecordLog(new DiskFolder(folder), "log", 0, 1000)) {
+      List<Long> addresses = IntStream.range(0, 30).mapToObj(i -> log.append(record(i))).toList();
+      seal(log);
+      assertThat(log.sealedFiles().values()).hasSizeGreaterThan(4).allMatch(size -> size < 1320);
+      IntStream.range(0, 30)
+          .forEach(i -> assertThat(log.read(addresses.get(i))).isEqualTo(record(i)));
+    }
+  }
+
+  @Test
+  void aKillAtAnyMomentOfASplitLeavesTheOldFileOrAllTheNew() throws IOException {
+    int kills = 0;
+    for (boolean killed = true; killed; kills++) {
+      WatchedFolder disk = new WatchedFolder(Files.createTempDirectory(folder, ""));
+      List<Long> addresses;
+      long end;
+      try (RecordLog log = new RecordLog(disk.folder, "log", 0)) {
+        addresses = IntStream.range(0, 30).mapToObj(i -> log.append(record(i))).toList();
+        end = seal(log);
+      }
+      disk.changesLeft = kills;
+      try (RecordLog log = new RecordLog(disk.folder, "log", end, 1000)) {
+        log.split(0, end);
+        killed = false;
+      } catch (StorageException e) {
+        assertThat(e).hasMessage("killed");
+      }
+      disk.changesLeft = Integer.MAX_VALUE;
+      try (RecordLog log = new RecordLog(disk.folder, "log", end, 1000)) {
+        for (int i = 0; i < 30; i++) {
+          assertThat(log.read(addresses.get(i))).isEqualTo(record(i));
+        }
+      }
+      List<String> names = disk.folder.names();
+      assertThat(names).allMatch(name -> name.endsWith(".segment"));
+      assertThat(names.size()).isIn(killed ? 1 : 5, 5);
+      RecordLog.check(disk.folder, "log", 0, end, Set.copyOf(names));
+    }
+    assertThat(kills).isGreaterThan(20);
+  }
+
   private RecordLog open(long end) {
     return new RecordLog(new DiskFolder(folder), "log", end);
   }

@@ -22,6 +22,7 @@ import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Folder;
+import org.chainmail.storage.GroupedLog;
 import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
 import org.chainmail.storage.SavedTable;
@@ -85,6 +86,8 @@ public final class ChainStore implements AutoCloseable {
       }
       Folder folder = tuning.databases.files(snapshot);
       RecordLog.check(folder, EntryLog.NAME, 0, mark.entriesEnd(), toRead);
+      RecordLog.check(folder, StoreFiles.CHUNKS, 0, mark.chunksEnd(), toRead);
+      GroupedLog.check(folder, StoreFiles.WRAPS, mark.wrapsEnd(), toRead);
       SavedTable.check(folder, mark.table(), toRead);
     }
   }
@@ -249,15 +252,15 @@ public final class ChainStore implements AutoCloseable {
   }
 
   public StoredKeys keys() {
-    return new StoredKeys(facts);
+    return new StoredKeys(files);
   }
 
   public StoredObjects objects() {
-    return new StoredObjects(facts);
+    return new StoredObjects(files);
   }
 
   public StoredChunks chunks() {
-    return new StoredChunks(facts);
+    return new StoredChunks(files);
   }
 
   int shard() {

@@ -62,8 +62,8 @@ final class EntryLog {
     }
   }
 
-  EntryLog(Folder folder, long end) {
-    log = new RecordLog(folder, NAME, end);
+  EntryLog(Folder folder, long end, long fileBytes) {
+    log = new RecordLog(folder, NAME, end, fileBytes);
   }
 
   /** Adds a packed entry, which it consumes, to the log and to its conversation's record. */

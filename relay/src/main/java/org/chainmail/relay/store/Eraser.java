@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,18 +9,20 @@ import java.util.stream.Collectors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.storage.Changes;
-import org.chainmail.storage.Records;
 
 /**
  * Carries out admins' orders to erase old bodies and attachments. An order may cover millions of
  * entries, so each replica does this in the background; {@link StoredEntries#served} hides the
- * bodies meanwhile, and {@link EntryFiles} takes them out of the files.
+ * bodies meanwhile, and {@link Erased} takes them out of the files.
  */
 final class Eraser {
   private static final int STEP_ENTRIES = 1024;
 
   /** Of one order in one step, so that a long order does not hold up the others. */
   private static final int MOST_ENTRIES = 64 * STEP_ENTRIES;
+
+  /** Commands wait for so many at most. */
+  private static final int STEP_CHUNKS = 256;
 
   private record Order(ConversationId conversation, long from, long before, byte[] key) {}
 
@@ -53,7 +56,7 @@ final class Eraser {
     orders.removeIf(order -> filesWait.contains(order) && order.from == order.before);
     orders.stream()
         .filter(order -> !filesWait.contains(order))
-        .forEach(order -> eraseChunks(store.facts(), order));
+        .forEach(order -> eraseChunks(store, order));
     boolean completed = false;
     for (Order order : orders) {
       long end = Math.min(order.before, order.from + MOST_ENTRIES);
@@ -76,22 +79,31 @@ final class Eraser {
       Changes changes = new Changes();
       StoredEntries entries = store.entries(conversation);
       for (long index = start; index < Math.min(start + STEP_ENTRIES, before); index++) {
-        EntryFiles.markErased(entries.addressOf(index), changes);
+        Erased.markBody(entries.addressOf(index), changes);
       }
       store.facts().write(changes);
     }
   }
 
-  private static void eraseChunks(Records facts, Order order) {
-    Changes changes = new Changes();
-    List<byte[]> citations = new ArrayList<>();
+  /** The citations go last, so that after a crash they still lead to what is left. */
+  private static void eraseChunks(ChainStore store, Order order) {
+    StoreFiles files = store.files();
+    Changes citations = new Changes();
     Set<Hash> expired =
-        StoredChunks.citedOnlyBefore(facts, order.conversation, order.before, citations::add);
-    citations.forEach(key -> changes.delete(Table.CITED_CHUNK, key));
-    expired.forEach(digest -> new StoredChunks(facts).delete(order.conversation, digest, changes));
-    if (!expired.isEmpty()) {
-      Garbage.PAYLOADS.mark(changes);
+        StoredChunks.citedOnlyBefore(
+            files.facts(),
+            order.conversation,
+            order.before,
+            key -> citations.delete(Table.CITED_CHUNK, key));
+    for (List<Hash> some : Iterables.partition(expired, STEP_CHUNKS)) {
+      files.amend(
+          () -> {
+            Changes changes = new Changes();
+            some.forEach(digest -> store.chunks().delete(order.conversation, digest, changes));
+            Garbage.PAYLOADS.markDeletion(files, changes);
+            files.facts().write(changes);
+          });
     }
-    facts.write(changes);
+    files.facts().write(citations);
   }
 }

@@ -4,18 +4,23 @@ import java.nio.charset.StandardCharsets;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Records;
 
-/** What has been deleted but is still in the database's files, and must leave them too. */
+/**
+ * What has been deleted but is still in the database's files, and must leave them too. Clearing it
+ * copies all that is left, so from level 4 on such things are kept in logs, as {@link Erased} is.
+ */
 enum Garbage {
-  PAYLOADS(""),
-  WRAPS("w");
+  PAYLOADS("", "attachments"),
+  WRAPS("w", "wrapped keys");
 
   /** Discarded drafts wait until they are this share of the files, and worth the copy. */
   private static final int DISCARDED_SHARE = 8;
 
   private final String suffix;
+  final String contents;
 
-  Garbage(String suffix) {
+  Garbage(String suffix, String contents) {
     this.suffix = suffix;
+    this.contents = contents;
   }
 
   /** Belongs with the last of the deletions, or after it. */
@@ -23,18 +28,25 @@ enum Garbage {
     changes.put(Table.UNRECLAIMED, dueKey(), Changes.NOTHING);
   }
 
+  /** Likewise, but from level 4 on the end of the {@link Relocation} sees to it. */
+  void markDeletion(StoreFiles files, Changes changes) {
+    if (!files.keepsPayloadsInLogs()) {
+      mark(changes);
+    }
+  }
+
   boolean isIn(StoreFiles files) {
     Records facts = files.facts();
     return facts.get(Table.UNRECLAIMED, dueKey()) != null
         || facts.get(Table.UNRECLAIMED, underWayKey()) != null
         || (this == PAYLOADS
-            && new StoredChunks(facts).discardedBytes() > bytesToCopy(files) / DISCARDED_SHARE);
+            && new StoredChunks(files).discardedBytes() > bytesToCopy(files) / DISCARDED_SHARE);
   }
 
-  /** The free space that {@link #clear} needs. */
+  /** The free space that {@link #clear} needs, or what is left of a {@link Relocation}. */
   long bytesToCopy(StoreFiles files) {
     return this == PAYLOADS
-        ? files.database().familyBytes(Table.CHUNK)
+        ? Math.max(0, files.database().familyBytes(Table.CHUNK) - files.chunks().end())
         : files.database().bytesOf(Table.WRAP, Table.WRAP.key().toBytes());
   }
 

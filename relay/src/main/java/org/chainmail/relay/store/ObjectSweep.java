@@ -33,14 +33,22 @@ public final class ObjectSweep {
 
   /** Chunks that are still on the replicas' own disks. */
   public List<Found> localChunks(ChainStore store) {
-    return next(store, Table.CHUNK, STEP_RECORDS);
+    List<Found> found = next(store, Table.CHUNK, STEP_RECORDS);
+    for (Found each : next(store, Table.CHUNK_ADDRESS, STEP_RECORDS - found.size())) {
+      store
+          .chunks()
+          .chunk(each.conversation, each.digest)
+          .ifPresent(
+              data -> found.add(new Found(each.conversation, each.digest, data.toByteArray())));
+    }
+    return found;
   }
 
   /** The next few objects on which messages depend. */
   public List<ChunkObject> citedObjects(ChainStore store, int citations) {
     return next(store, Table.CITED_CHUNK, citations).stream()
         .filter(it -> store.objects().holds(it.conversation, it.digest))
-        .filter(it -> store.chunks().chunk(it.conversation, it.digest).isEmpty())
+        .filter(it -> !store.chunks().isLocal(it.conversation, it.digest))
         .map(it -> store.objects().of(it.conversation, it.digest))
         .toList();
   }
@@ -97,7 +105,8 @@ public final class ObjectSweep {
     List<ByteString> values = new ArrayList<>();
     scan(store, Table.RELEASED_OBJECT, STEP_RECORDS, (_, value) -> values.add(Protos.bytes(value)));
     List<ObjectStep> due =
-        StoredKeys.parseAll(ObjectStep.parser(), values).stream()
+        values.stream()
+            .map(value -> StoredKeys.parse(ObjectStep.parser(), value))
             .filter(step -> step.getAtMillis() < releasedBeforeMillis)
             .toList();
     if (due.size() < values.size()) {

@@ -58,8 +58,7 @@ public record RecentObjects(ChainStore store) {
         read().stream()
             .filter(it -> objects.holds(store.conversation(it.founding), it.digest))
             // Its write may have failed, and the device have sent it to the replicas instead.
-            .filter(
-                it -> store.chunks().chunk(store.conversation(it.founding), it.digest).isEmpty())
+            .filter(it -> !store.chunks().isLocal(store.conversation(it.founding), it.digest))
             .toList();
     return Stream.concat(
             held.stream().limit(1),

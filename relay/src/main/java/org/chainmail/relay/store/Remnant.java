@@ -31,7 +31,6 @@ import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.PutChunk;
-import org.chainmail.wire.relay.Wrap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -216,8 +215,11 @@ public final class Remnant implements AutoCloseable {
         (key, value) -> {
           if (live.facts().get(Table.WRAP, key) == null) {
             Grant.Builder grant = Grant.newBuilder().setConversation(Protos.bytes(id));
-            grant.addAllWraps(StoredKeys.parseAll(Wrap.parser(), List.of(Protos.bytes(value))));
-            out.accept(op().setDevice(Protos.bytes(endOf(key))).setGrant(grant).build());
+            ifIntact(() -> new WrapRecords(old.files()).read(key, value))
+                .flatMap(wrap -> wrap)
+                .map(
+                    wrap -> op().setDevice(Protos.bytes(endOf(key))).setGrant(grant.addWraps(wrap)))
+                .ifPresent(operation -> out.accept(operation.build()));
           }
         });
   }

@@ -12,6 +12,7 @@ import org.chainmail.protocol.Level;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DeferredRecords;
 import org.chainmail.storage.Folder;
+import org.chainmail.storage.GroupedLog;
 import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
 import org.chainmail.storage.SavedTable;
@@ -22,18 +23,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's entries, conversations and other facts, and the one rule that keeps the three in step
- * on the disk: writes gather in memory, and a {@link #sync} makes the two logs durable and only
- * then writes the facts, in one batch with the logs' ends. A start drops whatever lies past those
- * ends, and the replicated log supplies it again. Thread-safe.
+ * A replica's entries, conversations, chunks, wraps and other facts, and the one rule that keeps
+ * them in step on the disk: writes gather in memory, and a {@link #sync} makes the logs durable and
+ * only then writes the facts, in one batch with the logs' ends. A start drops whatever lies past
+ * those ends, and the replicated log supplies it again. Thread-safe.
  */
 final class StoreFiles implements AutoCloseable {
+  static final String CHUNKS = "chunks";
+  static final String WRAPS = "wraps";
+
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
 
   private final Database database;
   private final SyncTrail trail;
   private final DeferredRecords facts;
   private final EntryLog entries;
+  private final RecordLog chunks;
+  private final GroupedLog wraps;
   private final ChainTable chains;
   private final SavedTable table;
   private final long mostUnsyncedBytes;
@@ -58,7 +64,9 @@ final class StoreFiles implements AutoCloseable {
     database.sync(); // The mark may be one that a killed process wrote and did not sync.
     trail = trailOf(database);
     facts = new DeferredRecords(database);
-    entries = new EntryLog(folder, mark.entriesEnd());
+    entries = new EntryLog(folder, mark.entriesEnd(), tuning.fileBytes);
+    chunks = new RecordLog(folder, CHUNKS, mark.chunksEnd(), tuning.fileBytes);
+    wraps = new GroupedLog(folder, WRAPS, mark.wrapsEnd(), tuning.shelfBytes);
     chains = new ChainTable(folder, tuning.tableHeapBytes, mark.table());
     table = chains.saved();
     mostUnsyncedBytes = tuning.mostUnsyncedBytes;
@@ -90,6 +98,23 @@ final class StoreFiles implements AutoCloseable {
     return entries;
   }
 
+  RecordLog chunks() {
+    return chunks;
+  }
+
+  GroupedLog wraps() {
+    return wraps;
+  }
+
+  /** Those whose files stay, and so may be merged. */
+  List<RecordLog> lastingLogs() {
+    return List.of(entries.log(), chunks, wraps.top());
+  }
+
+  boolean keepsPayloadsInLogs() {
+    return StoreMark.keepsPayloadsInLogs(level);
+  }
+
   ChainTable chains() {
     return chains;
   }
@@ -115,10 +140,18 @@ final class StoreFiles implements AutoCloseable {
 
   /** Runs the changes that bring the store to a position. Touches the disk only if it lags. */
   void write(long newPosition, Runnable changes) {
-    whileWriting(
+    amend(
         () -> {
           changes.run();
           position = newPosition;
+        });
+  }
+
+  /** Likewise for changes that the replica makes by itself. No command or sync comes between. */
+  void amend(Runnable changes) {
+    whileWriting(
+        () -> {
+          changes.run();
           return true;
         });
     if (unsyncedBytes() > mostUnsyncedBytes) {
@@ -138,7 +171,11 @@ final class StoreFiles implements AutoCloseable {
   }
 
   private long unsyncedBytes() {
-    return entries.log().unflushedBytes() + table.log().unflushedBytes() + facts.openBytes();
+    return entries.log().unflushedBytes()
+        + chunks.unflushedBytes()
+        + wraps.top().unflushedBytes()
+        + table.log().unflushedBytes()
+        + facts.openBytes();
   }
 
   /** Makes all writes so far durable. */
@@ -161,9 +198,16 @@ final class StoreFiles implements AutoCloseable {
             () -> {
               facts.cut();
               return new StoreMark(
-                  false, level, position, entryCount, entries.log().cut(), table.cut());
+                  false,
+                  level,
+                  position,
+                  entryCount,
+                  entries.log().cut(),
+                  table.cut(),
+                  chunks.cut(),
+                  wraps.top().cut());
             });
-    entries.log().flush();
+    lastingLogs().forEach(RecordLog::flush);
     table.log().flush();
     facts.commit(trail.extend(mark.asChanges()));
     database.sync();
@@ -183,14 +227,14 @@ final class StoreFiles implements AutoCloseable {
     }
   }
 
-  /** The files of entries that may be rewritten, after sealing the one that holds an address. */
-  NavigableMap<Long, Long> sealedEntryFiles(long sealThrough) {
+  /** The files of a log that may be rewritten, after sealing the one that holds an address. */
+  NavigableMap<Long, Long> sealedFiles(RecordLog log, long sealThrough) {
     synchronized (syncing) {
       sync();
-      if (sealThrough >= entries.log().sealedFiles().lastKey()) {
-        entries.log().seal();
+      if (sealThrough >= log.sealedFiles().lastKey()) {
+        log.seal();
       }
-      return entries.log().sealedFiles();
+      return log.sealedFiles();
     }
   }
 
@@ -200,6 +244,8 @@ final class StoreFiles implements AutoCloseable {
       sync();
       database.snapshot(newFolder);
       entries.log().linkInto(newFolder);
+      chunks.linkInto(newFolder);
+      wraps.linkInto(newFolder);
       table.log().linkInto(newFolder);
     }
   }
@@ -247,6 +293,8 @@ final class StoreFiles implements AutoCloseable {
     try {
       failure = StorageException.closed();
       entries.log().close();
+      chunks.close();
+      wraps.close();
       table.close();
     } finally {
       writing.unlock();

@@ -19,7 +19,9 @@ record StoreMark(
     long position,
     long entryCount,
     long entriesEnd,
-    SavedTable.Progress table) {
+    SavedTable.Progress table,
+    long chunksEnd,
+    long wrapsEnd) {
   /** Each later level has the next, so that a release refuses a store whose level it lacks. */
   private static final int FORMAT_OF_LEVEL_ONE = 3;
 
@@ -29,7 +31,7 @@ record StoreMark(
   static StoreMark of(Database database) {
     byte[] stored = database.get(Table.META, KEY);
     return stored == null
-        ? new StoreMark(false, Level.ONE, 0, 0, 0, SavedTable.Progress.NONE)
+        ? new StoreMark(false, Level.ONE, 0, 0, 0, SavedTable.Progress.NONE, 0, 0)
         : Decoder.whole(stored, "shard", StoreMark::read);
   }
 
@@ -41,15 +43,26 @@ record StoreMark(
     }
     long position = in.u64();
     long entryCount = version == 1 ? 0 : in.u64();
-    return version < FORMAT_OF_LEVEL_ONE
-        ? new StoreMark(true, Level.ONE, position, entryCount, 0, SavedTable.Progress.NONE)
-        : new StoreMark(
-            false,
-            new Level(version - FORMAT_OF_LEVEL_ONE + 1),
-            position,
-            entryCount,
-            in.u64(),
-            SavedTable.Progress.read(in));
+    if (version < FORMAT_OF_LEVEL_ONE) {
+      return new StoreMark(
+          true, Level.ONE, position, entryCount, 0, SavedTable.Progress.NONE, 0, 0);
+    }
+    Level level = new Level(version - FORMAT_OF_LEVEL_ONE + 1);
+    boolean hasAllLogs = keepsPayloadsInLogs(level);
+    return new StoreMark(
+        false,
+        level,
+        position,
+        entryCount,
+        in.u64(),
+        SavedTable.Progress.read(in),
+        hasAllLogs ? in.u64() : 0,
+        hasAllLogs ? in.u64() : 0);
+  }
+
+  /** Whether chunks and wraps go to logs of their own, which release 0.6.0 cannot read. */
+  static boolean keepsPayloadsInLogs(Level level) {
+    return level.isAtLeast(Level.FOUR);
   }
 
   private static int formatOf(Level level) {
@@ -58,8 +71,10 @@ record StoreMark(
 
   Changes asChanges() {
     Encoder out = new Encoder().u8(formatOf(level)).u64(position).u64(entryCount).u64(entriesEnd);
-    Changes changes = new Changes();
-    changes.put(Table.META, KEY, table.write(out).toBytes());
-    return changes;
+    table.write(out);
+    if (keepsPayloadsInLogs(level)) {
+      out.u64(chunksEnd).u64(wrapsEnd);
+    }
+    return Changes.of(Table.META, KEY, out.toBytes());
   }
 }

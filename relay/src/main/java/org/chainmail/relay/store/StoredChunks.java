@@ -34,7 +34,9 @@ import org.chainmail.wire.relay.Append;
 public final class StoredChunks {
   static final byte[] DISCARDED_BYTES = Table.DISCARDED_BYTES.key().toBytes();
 
+  private final StoreFiles files;
   private final Records facts;
+  private final LocalChunks local;
 
   /** A record of {@link Table#UPLOAD}. */
   record Upload(UserId user, Hash founding, Hash digest, boolean draft, long atMillis, int bytes) {
@@ -48,17 +50,18 @@ public final class StoredChunks {
     }
   }
 
-  StoredChunks(Records facts) {
-    this.facts = facts;
+  StoredChunks(StoreFiles files) {
+    this.files = files;
+    facts = files.facts();
+    local = new LocalChunks(files);
   }
 
   public Optional<ByteString> chunk(ConversationId conversation, Hash digest) {
-    return Optional.ofNullable(facts.get(Table.CHUNK, chunkKey(conversation, digest)))
-        .map(Protos::bytes);
+    return local.get(conversation, digest);
   }
 
-  static byte[] chunkKey(ConversationId conversation, Hash digest) {
-    return Table.CHUNK.key(conversation).hash(digest).toBytes();
+  boolean isLocal(ConversationId conversation, Hash digest) {
+    return local.has(conversation, digest);
   }
 
   public boolean hasRoomFor(UserId user) {
@@ -119,12 +122,13 @@ public final class StoredChunks {
     return facts.get(Table.DISCARDED_CHUNK, discardedKey(conversation, digest)) != null;
   }
 
-  void put(Operation upload, Changes changes) {
+  /** Gives the bytes that the changes do not count. */
+  long put(Operation upload, Changes changes) {
     ConversationId conversation = Protos.conversation(upload.getChunk().getConversation());
     byte[] data = upload.getChunk().getData().toByteArray();
     Hash digest = Hash.digest(data);
     noteUpload(upload, conversation, digest, upload.getChunk().getDraft(), data.length, changes);
-    changes.put(Table.CHUNK, chunkKey(conversation, digest), data);
+    return local.put(conversation, digest, data, changes);
   }
 
   void putInBucket(Operation upload, Changes changes) {
@@ -151,8 +155,7 @@ public final class StoredChunks {
   }
 
   boolean isStored(ConversationId conversation, Hash digest) {
-    return objects().holds(conversation, digest)
-        || facts.get(Table.CHUNK, chunkKey(conversation, digest)) != null;
+    return objects().holds(conversation, digest) || local.has(conversation, digest);
   }
 
   /** Empty once its user has cited it. */
@@ -163,13 +166,20 @@ public final class StoredChunks {
 
   /** For a chunk that is now in the bucket. */
   void dropLocalCopy(ChunkObject object, int bytes, Changes changes) {
-    changes.delete(Table.CHUNK, StoredObjects.key(Table.CHUNK, object));
-    changes.put(
-        Table.DISCARDED_BYTES, DISCARDED_BYTES, ChainStore.number(discardedBytes() + bytes));
+    local.delete(
+        Protos.conversation(object.getConversation()), Protos.hash(object.getDigest()), changes);
+    countDiscarded(bytes, changes);
+  }
+
+  private void countDiscarded(long bytes, Changes changes) {
+    if (!files.keepsPayloadsInLogs()) {
+      changes.put(
+          Table.DISCARDED_BYTES, DISCARDED_BYTES, ChainStore.number(discardedBytes() + bytes));
+    }
   }
 
   private StoredObjects objects() {
-    return new StoredObjects(facts);
+    return new StoredObjects(files);
   }
 
   /** Records that the entry at a state's head cites a chunk. */
@@ -229,9 +239,9 @@ public final class StoredChunks {
           Upload upload = Upload.decode(key, value);
           if (upload.founding.equals(conversation.founding())) {
             changes.delete(Table.UPLOAD, key);
-            changes.delete(Table.CHUNK, chunkKey(conversation, upload.digest));
+            local.delete(conversation, upload.digest, changes);
             objects().markUnwanted(conversation, upload.digest, changes);
-            Garbage.PAYLOADS.mark(changes);
+            Garbage.PAYLOADS.markDeletion(files, changes);
           }
           return true;
         });
@@ -239,7 +249,7 @@ public final class StoredChunks {
 
   void discard(Discard discard, Changes changes) {
     ConversationId conversation = Protos.conversation(discard.getConversation());
-    long total = discardedBytes();
+    long total = 0;
     for (Discard.Draft draft : discard.getDraftsList()) {
       Hash digest = Protos.hash(draft.getDigest());
       changes.delete(Table.UPLOAD, key(draft.getUser(), conversation, digest));
@@ -248,13 +258,13 @@ public final class StoredChunks {
         total += draft.getBytes();
       }
     }
-    changes.put(Table.DISCARDED_BYTES, DISCARDED_BYTES, ChainStore.number(total));
+    countDiscarded(total, changes);
   }
 
   /** It leaves a record, so that no message is saved that cites what is gone. */
   void delete(ConversationId conversation, Hash digest, Changes changes) {
     objects().markUnwanted(conversation, digest, changes);
-    changes.delete(Table.CHUNK, chunkKey(conversation, digest));
+    local.delete(conversation, digest, changes);
     changes.put(Table.DISCARDED_CHUNK, discardedKey(conversation, digest), Changes.NOTHING);
   }
 

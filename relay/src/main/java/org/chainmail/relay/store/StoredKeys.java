@@ -2,9 +2,10 @@ package org.chainmail.relay.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
+import com.google.protobuf.Parser;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -22,9 +23,11 @@ import org.chainmail.wire.relay.Wrap;
 public final class StoredKeys {
 
   private final Records facts;
+  private final WrapRecords records;
 
-  StoredKeys(Records facts) {
-    this.facts = facts;
+  StoredKeys(StoreFiles files) {
+    facts = files.facts();
+    records = new WrapRecords(files);
   }
 
   /** A device's wraps for some epochs, or for all if none is given. */
@@ -34,12 +37,13 @@ public final class StoredKeys {
         epochs.isEmpty()
             ? List.of(own.get().toBytes())
             : epochs.stream().map(epoch -> own.get().hash(epoch).toBytes()).toList();
-    return parseAll(Wrap.parser(), Table.WRAP.someValues(facts, prefixes));
+    return Table.WRAP.someValues(facts, prefixes, records::read);
   }
 
   public List<KeysWanted> wishes(ConversationId conversation) {
     List<byte[]> all = List.of(Table.WISH.key(conversation).toBytes());
-    return parseAll(KeysWanted.parser(), Table.WISH.someValues(facts, all));
+    return Table.WISH.someValues(
+        facts, all, (_, value) -> Optional.of(parse(KeysWanted.parser(), Protos.bytes(value))));
   }
 
   boolean hasWish(ConversationId conversation) {
@@ -48,21 +52,26 @@ public final class StoredKeys {
     return found.get();
   }
 
-  /** A stored wrap is never replaced. A conversation that is being founded has none. */
-  void put(
+  /**
+   * A stored wrap is never replaced. A conversation that is being founded has none. Gives the bytes
+   * that the changes do not count.
+   */
+  long put(
       ConversationId conversation,
       Hash granter,
       List<Wrap> wraps,
       boolean founds,
       Changes changes) {
     Set<ByteString> added = new HashSet<>();
+    long bytes = 0;
     for (Wrap wrap : wraps) {
       Encoder own = Table.WRAP.key(conversation).hash(Protos.hash(wrap.getDevice()));
       byte[] key = own.hash(Protos.hash(wrap.getEpoch())).hash(granter).toBytes();
       if (added.add(Protos.bytes(key)) && (founds || facts.get(Table.WRAP, key) == null)) {
-        changes.put(Table.WRAP, key, wrap.toByteArray());
+        bytes += records.put(key, wrap, changes);
       }
     }
+    return bytes;
   }
 
   static void putWish(ConversationId conversation, Hash device, KeysWanted wish, Changes changes) {
@@ -81,15 +90,11 @@ public final class StoredKeys {
     return Table.WISH.key(conversation).hash(device).toBytes();
   }
 
-  static <T> List<T> parseAll(com.google.protobuf.Parser<T> parser, List<ByteString> all) {
-    List<T> parsed = new ArrayList<>();
-    for (ByteString value : all) {
-      try {
-        parsed.add(parser.parseFrom(value));
-      } catch (InvalidProtocolBufferException e) {
-        throw new StorageException(StorageException.Cause.DAMAGE, "a stored record: " + e);
-      }
+  static <T> T parse(Parser<T> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new StorageException(StorageException.Cause.DAMAGE, "a stored record: " + e);
     }
-    return parsed;
   }
 }

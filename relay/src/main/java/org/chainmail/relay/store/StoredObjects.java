@@ -37,10 +37,12 @@ public final class StoredObjects {
     }
   }
 
+  private final StoreFiles files;
   private final Records facts;
 
-  StoredObjects(Records facts) {
-    this.facts = facts;
+  StoredObjects(StoreFiles files) {
+    this.files = files;
+    facts = files.facts();
   }
 
   public static String keyOf(ChunkObject object) {
@@ -76,7 +78,7 @@ public final class StoredObjects {
   public boolean holds(ConversationId conversation, Hash digest) {
     return stateOf(conversation, digest).live
         && (!isUnwanted(conversation, digest)
-            || new StoredChunks(facts).uncitedAmong(conversation, List.of(digest)).isEmpty());
+            || new StoredChunks(files).uncitedAmong(conversation, List.of(digest)).isEmpty());
   }
 
   /** Whether an object that was held still is. */
@@ -95,7 +97,7 @@ public final class StoredObjects {
   public boolean neverHeardOf(ConversationId conversation, Hash digest) {
     return stateOf(conversation, digest).equals(State.NONE)
         && !digest.equals(WHOLE_PART)
-        && !new StoredChunks(facts).wasDiscarded(conversation, digest);
+        && !new StoredChunks(files).wasDiscarded(conversation, digest);
   }
 
   void put(ChunkObject object, Changes changes) {
@@ -131,7 +133,7 @@ public final class StoredObjects {
       }
       case MOVED -> {
         if (state.live && state.generation == object.getGeneration()) {
-          new StoredChunks(facts).dropLocalCopy(object, step.getBytes(), changes);
+          new StoredChunks(files).dropLocalCopy(object, step.getBytes(), changes);
           markIfErasedMeanwhile(object, changes);
         }
       }

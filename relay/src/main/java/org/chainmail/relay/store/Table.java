@@ -1,10 +1,12 @@
 package org.chainmail.relay.store;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import org.chainmail.frames.Protos;
+import java.util.function.BiFunction;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -41,12 +43,14 @@ enum Table implements KeySpace {
   LATE_ORDER('l', Family.FACTS),
   /** A restored conversation: the newest hold in a later part that its shard has been told of. */
   LATE_HOLD('H', Family.FACTS),
-  /** Conversation, device, epoch, granter: a wrapped key. */
+  /** Conversation, device, epoch, granter: see {@link WrapRecords}. */
   WRAP('w', Family.FACTS),
   /** Conversation, device: its wish for keys. */
   WISH('q', Family.FACTS),
-  /** Conversation, digest: part of an attachment. */
+  /** Conversation, digest: part of an attachment, as it was stored below level 4. */
   CHUNK('b', Family.PAYLOADS),
+  /** Conversation, digest: where the log of {@link LocalChunks} holds part of an attachment. */
+  CHUNK_ADDRESS('k', Family.FACTS),
   /** Conversation, index, digest of a chunk that the entry cites: nothing. */
   CITED_CHUNK('B', Family.FACTS),
   /**
@@ -55,7 +59,7 @@ enum Table implements KeySpace {
   UPLOAD('p', Family.FACTS),
   /** Conversation, digest of a draft chunk that was discarded: nothing. */
   DISCARDED_CHUNK('d', Family.FACTS),
-  /** No key: the size of the discarded chunks that the files still hold. */
+  /** No key: the size of the discarded chunks that the database's files still hold. */
   DISCARDED_BYTES('D', Family.FACTS),
   /** Conversation, digest of a chunk in the bucket: see {@link StoredObjects}. */
   OBJECT('O', Family.FACTS),
@@ -71,6 +75,12 @@ enum Table implements KeySpace {
   ERASURE('x', Family.FACTS),
   /** An entry's address: present while a file still holds its erased body. */
   ERASED_BODY('z', Family.FACTS),
+  /** A chunk's address: likewise. */
+  ERASED_CHUNK('y', Family.FACTS),
+  /** A wrap's address: likewise, its group. */
+  ERASED_WRAP('Z', Family.FACTS),
+  /** A table's letter: the key at which its {@link Relocation} goes on, or nothing once done. */
+  RELOCATION('M', Family.FACTS),
   /** A {@link Garbage} and its stage: present while the files still hold what was erased. */
   UNRECLAIMED('X', Family.FACTS),
   /** No key: how many of the authority's revocations {@link WrapPurge} has carried out. */
@@ -128,16 +138,26 @@ enum Table implements KeySpace {
    * Those of the values under some prefixes that fit a reply, whatever members have stored. Only
    * for what a device asks for again until it has it.
    */
-  List<ByteString> someValues(Records facts, List<byte[]> prefixes) {
-    List<ByteString> values = new ArrayList<>();
+  <T extends MessageLite> List<T> someValues(
+      Records facts, List<byte[]> prefixes, BiFunction<byte[], byte[], Optional<T>> read) {
+    List<T> values = new ArrayList<>();
     AtomicLong room = new AtomicLong(REPLY_BYTES);
     for (byte[] prefix : prefixes) {
       facts.scan(
           this,
           prefix,
-          (_, value) -> room.addAndGet(-value.length) >= 0 && values.add(Protos.bytes(value)));
+          (key, value) ->
+              read.apply(key, value)
+                  .map(it -> room.addAndGet(-it.getSerializedSize()) >= 0 && values.add(it))
+                  .orElse(true));
     }
     return values;
+  }
+
+  /** One of the hashes that follow a key's letter. */
+  static Hash hashAt(byte[] key, int place) {
+    int from = 1 + place * Hash.BYTES;
+    return Hash.of(Arrays.copyOfRange(key, from, from + Hash.BYTES));
   }
 
   static byte[] readerKey(UserId user, ConversationId conversation) {

@@ -118,10 +118,7 @@ public final class Transaction {
         case PREPARED -> copy(operation.getPrepared());
         case GRANT -> grant(operation);
         case WISH -> wish(Protos.hash(operation.getDevice()), operation.getWish());
-        case CHUNK -> {
-          long bytes = write(changes -> store.chunks().put(operation, changes));
-          charge(operation, Payer::ordinary, bytes);
-        }
+        case CHUNK -> upload(operation);
         case BUCKET_CHUNK -> {
           write(changes -> store.chunks().putInBucket(operation, changes));
           charge(operation, Payer::ordinary, operation.getBucketChunk().getBytes());
@@ -143,6 +140,13 @@ public final class Transaction {
     }
   }
 
+  private void upload(Operation operation) {
+    Changes changes = new Changes();
+    long logged = store.chunks().put(operation, changes);
+    files.facts().write(changes);
+    charge(operation, Payer::ordinary, logged + changes.bytes());
+  }
+
   private void obey(byte[] lateErasure) {
     write(changes -> LateOrders.obey(store, lateErasure, changes));
     outcome.erased.add(LateErasure.decode(lateErasure).part());
@@ -154,6 +158,9 @@ public final class Transaction {
           "the log goes on at " + level + ", which needs a later release");
     }
     files.raiseLevel(level);
+    if (files.keepsPayloadsInLogs() && files.entries().log().end() == 0) {
+      Relocation.skipAll(files);
+    }
   }
 
   /** Only the leader that packed the runs has its verdicts on them, and so anything to push. */
@@ -320,7 +327,7 @@ public final class Transaction {
     }
     Entry first = run.entries().getFirst();
     List<Wrap> wraps = withoutRevoked(run.frame().getWrapsList());
-    store.keys().put(conversation, first.header().device(), wraps, founds, changes);
+    long logged = store.keys().put(conversation, first.header().device(), wraps, founds, changes);
     new RecentObjects(store)
         .note(first.sender().subject(), conversation, run.frame().getChunksList(), changes);
     for (ByteString chunk : run.frame().getChunksList()) {
@@ -341,7 +348,7 @@ public final class Transaction {
     if (!push) {
       unsettledChains.add(conversation);
     }
-    return bytes + changes.bytes();
+    return bytes + logged + changes.bytes();
   }
 
   /** A newcomer's head does not follow from the one before it, as the other members' do. */
@@ -377,13 +384,13 @@ public final class Transaction {
     ChainRecord chain = chains.edit(conversation.founding());
     Changes changes = new Changes();
     Hash granter = Protos.hash(operation.getDevice());
-    store.keys().put(conversation, granter, withoutRevoked(wraps), false, changes);
+    long logged = store.keys().put(conversation, granter, withoutRevoked(wraps), false, changes);
     if (chain.wantsKeys()) {
       wraps.forEach(w -> store.keys().endWish(conversation, Protos.hash(w.getDevice()), changes));
     }
     files.facts().write(changes);
     setFlags(chain, chain.isFrozen(), chain.wantsKeys() && store.keys().hasWish(conversation));
-    charge(operation, Payer::ofGrant, changes.bytes());
+    charge(operation, Payer::ofGrant, logged + changes.bytes());
   }
 
   private List<Wrap> withoutRevoked(List<Wrap> wraps) {

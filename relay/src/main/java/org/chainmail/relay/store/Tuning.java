@@ -40,6 +40,12 @@ public final class Tuning {
   final long mostUnsyncedBytes =
       Math.clamp(Runtime.getRuntime().maxMemory() / 96, 4 * MIB, 64 * MIB);
 
+  /** Of entries and of chunks. Erasing one rewrites its file. */
+  final long fileBytes;
+
+  /** Revoking a device rewrites four shelves of wraps at most. */
+  final long shelfBytes;
+
   private record OnDisk(RocksDatabase.Layout layout) implements Databases {
     @Override
     public Database open(Path folder) throws IOException {
@@ -70,7 +76,14 @@ public final class Tuning {
 
   /** With something else in place of RocksDB and the disk. */
   public Tuning(Databases databases) {
+    this(databases, 32 * MIB);
+  }
+
+  /** With smaller files, a test has many of them sooner. */
+  public Tuning(Databases databases, long fileBytes) {
     this.databases = databases;
+    this.fileBytes = fileBytes;
+    shelfBytes = fileBytes / 2;
   }
 
   /** With less room than this for all else, a store that leads two busy shards collects nonstop. */

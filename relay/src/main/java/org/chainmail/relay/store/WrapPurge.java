@@ -1,5 +1,7 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
@@ -15,6 +17,9 @@ import org.chainmail.wire.directory.DirectoryState;
 public final class WrapPurge {
   private static final byte[] PURGED = Table.PURGED_REVOCATIONS.key().toBytes();
   private static final int STEP_REVOCATIONS = 256;
+
+  /** Commands wait for so many at most. */
+  private static final int STEP_WRAPS = 256;
 
   private final ChainStore store;
   private final DirectoryState directory;
@@ -52,23 +57,22 @@ public final class WrapPurge {
   }
 
   private void purge(Revocation revocation) {
-    Changes changes = new Changes();
     for (ChainStore.Membership membership :
         store.conversationsOf(revocation.subject(), Hash.ZERO, Integer.MAX_VALUE)) {
-      store
-          .facts()
-          .scan(
-              Table.WRAP,
-              Table.WRAP.key(membership.conversation()).hash(revocation.certificate()).toBytes(),
-              (key, _) -> {
-                changes.delete(Table.WRAP, key);
-                return true;
-              });
+      List<byte[]> keys = new ArrayList<>();
+      byte[] own =
+          Table.WRAP.key(membership.conversation()).hash(revocation.certificate()).toBytes();
+      store.facts().scan(Table.WRAP, own, (key, _) -> keys.add(key));
+      Lists.partition(keys, STEP_WRAPS).forEach(some -> store.files().amend(() -> delete(some)));
     }
-    if (changes.count() > 0) {
-      Garbage.WRAPS.mark(changes);
-      store.facts().write(changes);
-    }
+  }
+
+  private void delete(List<byte[]> keys) {
+    Changes changes = new Changes();
+    WrapRecords records = new WrapRecords(store.files());
+    keys.forEach(key -> records.delete(key, store.require(Table.WRAP, key), changes));
+    Garbage.WRAPS.markDeletion(store.files(), changes);
+    store.facts().write(changes);
   }
 
   private static long purged(ChainStore store) {

@@ -610,7 +610,7 @@ class ChainStoreTest {
     assertThat(eraseOneLeavesGarbage()).isTrue();
     nowNanos += Duration.ofHours(1).toNanos();
     rewriter.step(store);
-    assertThat(EntryFiles.holdErasedBodies(store.files())).isFalse();
+    assertThat(Erased.BODIES.isIn(store.files())).isFalse();
   }
 
   @Test
@@ -670,7 +670,7 @@ class ChainStoreTest {
     assertThat(Entry.decode(id, served.toByteArray()).isErased()).isTrue();
     upkeep.step(store);
     rewriter.step(store);
-    boolean left = EntryFiles.holdErasedBodies(store.files());
+    boolean left = Erased.BODIES.isIn(store.files());
     assertThat(store.entries(id).entry(index).isErased()).isEqualTo(!left);
     return left;
   }
@@ -691,7 +691,7 @@ class ChainStoreTest {
     nowNanos += TimeUnit.MINUTES.toNanos(1);
     rewriter.step(store);
 
-    assertThat(filesHolding("round ")).isLessThan(EntryFiles.MERGED_AT_A_TIME);
+    assertThat(filesHolding("round ")).isLessThan(FileSizes.MERGED_AT_A_TIME);
     assertThat(filesHolding("photo ")).isOne();
     assertThat(replayed().statement()).isEqualTo(state().statement());
   }

@@ -1,7 +1,11 @@
 package org.chainmail.lab.sim.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -11,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
@@ -21,9 +26,12 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
+import org.chainmail.relay.command.Command;
+import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommandWriter;
 import org.chainmail.relay.store.Extension;
@@ -33,22 +41,35 @@ import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.relay.store.Upkeep;
+import org.chainmail.relay.store.WrapPurge;
+import org.chainmail.storage.Folder;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.PutChunk;
+import org.chainmail.wire.relay.Wrap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One replica's store, crashed in the midst of syncs, erasures and merges, and held to a model. */
+/**
+ * One replica's store, crashed in the midst of syncs, erasures, merges and moves, and held to a
+ * model.
+ */
 class StoreCrashTest {
   private static final Path FOLDER = Path.of("machine");
   private static final SigningKey KEY = new SigningKey(Ed25519.fastest(), new byte[32]);
   private static final List<Certificate> DEVICES =
       IntStream.range(0, 6).mapToObj(StoreCrashTest::device).toList();
 
-  /** A committed command, and the state after its one entry. */
-  private record Step(byte[] command, Entry entry, ChainState state) {}
+  private static final Pattern MARKER = Pattern.compile("<(file|wrap) \\d+>");
+
+  /** A committed command, and the state after its one entry, which has a file and a wrap. */
+  private record Step(byte[] command, Entry entry, ChainState state, ByteString file, Wrap wrap) {}
 
   private final List<Step> log = new ArrayList<>();
   private final List<ConversationId> conversations = new ArrayList<>();
+  private final DirectoryState directory = new DirectoryState();
+  private int level = 3;
   private Dice dice;
   private MemoryDisk disk;
   private Tuning tuning;
@@ -64,6 +85,12 @@ class StoreCrashTest {
     tuning = new Tuning(disk.databases(false));
     store = new ChainStore(0, FOLDER, tuning);
     for (int round = 0; round < 150; round++) {
+      if (round == 40) {
+        level = 4;
+        tuning = new Tuning(disk.databases(false), 64 << 10); // So the older files must be split.
+      } else if (round % 50 == 30) {
+        revoke(DEVICES.get(round / 50));
+      }
       for (int actions = dice.between(1, 20); actions > 0; actions--) {
         act();
       }
@@ -92,10 +119,56 @@ class StoreCrashTest {
         boolean erased = index < store.chain(id).state().access().erasedBefore();
         assertThat(store.entries(id).entry(index).isErased()).isEqualTo(erased);
       }
+      assertThat(fileOf(step).isPresent()).isEqualTo(!isErased(step));
+      assertThat(wrapsOf(step).isEmpty()).isEqualTo(isRevoked(step));
+    }
+    assertNothingErasedIsInTheLogs();
+  }
+
+  private void assertNothingErasedIsInTheLogs() {
+    store.sync();
+    Folder files = disk.databases(false).files(FOLDER.resolve("db"));
+    assertThat(files.names()).anyMatch(name -> name.startsWith("wraps_shelved"));
+    StringBuilder all = new StringBuilder();
+    for (String name : files.names()) {
+      try (Folder.File file = files.open(name)) {
+        all.append(ISO_8859_1.decode(file.read(0, Integer.MAX_VALUE)));
+      }
+    }
+    Multiset<String> copies = HashMultiset.create();
+    MARKER.matcher(all).results().forEach(found -> copies.add(found.group()));
+    for (int i = 0; i < log.size(); i++) {
+      assertThat(copies.count("<file " + i + ">")).isEqualTo(isErased(log.get(i)) ? 0 : 1);
+      assertThat(copies.count("<wrap " + i + ">")).isEqualTo(isRevoked(log.get(i)) ? 0 : 1);
     }
   }
 
-  private void act() {
+  private Optional<ByteString> fileOf(Step step) {
+    return store.chunks().chunk(step.state.conversation(), Hash.digest(step.file.toByteArray()));
+  }
+
+  private List<Wrap> wrapsOf(Step step) {
+    List<Hash> epoch = List.of(Protos.hash(step.wrap.getEpoch()));
+    return store.keys().wraps(step.state.conversation(), Protos.hash(step.wrap.getDevice()), epoch);
+  }
+
+  private boolean isErased(Step step) {
+    ChainState now = store.chain(step.state.conversation()).state();
+    return step.state.head().index() < now.access().erasedBefore();
+  }
+
+  private boolean isRevoked(Step step) {
+    return directory.isRevoked(Protos.hash(step.wrap.getDevice()));
+  }
+
+  private void revoke(Certificate device) {
+    Revocation revocation = Revocation.issue(device.id(), device.subject(), KEY);
+    directory.apply(
+        DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())).build());
+    directory.signHead(KEY, 0);
+  }
+
+  private void act() throws IOException {
     int choice = dice.nextInt(100);
     if (choice < 65) {
       commit();
@@ -110,12 +183,13 @@ class StoreCrashTest {
   }
 
   private void tidy() {
+    WrapPurge.due(store, directory).run();
     new Upkeep(0, () -> 0).step(store);
     new Rewriter(0, () -> Long.MAX_VALUE, () -> nowNanos += TimeUnit.MINUTES.toNanos(1))
         .step(store);
   }
 
-  private void commit() {
+  private void commit() throws IOException {
     Certificate sender = dice.pick(DEVICES);
     Control control = null;
     ChainState state;
@@ -140,24 +214,42 @@ class StoreCrashTest {
                 state.access().openEpochs().firstKey(),
                 dice.bytes(dice.between(0, 1500)))
             : Entry.unsigned(state, sender, seq, control.kind(), Hash.ZERO, control.encode());
+    ByteString id = Protos.bytes(state.conversation());
+    ByteString file = ByteString.copyFromUtf8("<file " + log.size() + ">" + ".".repeat(300));
+    Wrap wrap =
+        Wrap.newBuilder()
+            .setDevice(Protos.bytes(dice.pick(DEVICES).id()))
+            .setEpoch(Protos.bytes(Hash.digest(file.toByteArray())))
+            .setSealed(ByteString.copyFromUtf8("<wrap " + log.size() + ">" + ".".repeat(300)))
+            .build();
     Append frame =
         Append.newBuilder()
             .setConversation(Protos.bytes(state.conversation()))
             .setIndex(state.head().index() + 1)
             .setPrevious(Protos.bytes(state.head().hash()))
             .addEntries(Protos.bytes(entry.encode()))
+            .addChunks(Protos.bytes(Hash.digest(file.toByteArray())))
+            .addWraps(wrap)
             .build();
     var fits = (Extension.Fits) Extension.of(state, List.of(entry), _ -> Hash.ZERO);
     CommandWriter writer = new CommandWriter();
     writer.add(new JudgedRun(frame, List.of(entry), fits), store);
-    ParsedCommand command = writer.finish();
-    log.add(new Step(command.command().toByteArray(), entry, fits.state()));
-    apply(command);
+    Command command =
+        Command.newBuilder()
+            .addOperations(Operation.newBuilder().setLevel(level))
+            .addOperations(
+                Operation.newBuilder()
+                    .setChunk(PutChunk.newBuilder().setConversation(id).setData(file)))
+            .mergeFrom(writer.finish().command())
+            .build();
+    log.add(new Step(command.toByteArray(), entry, fits.state(), file, wrap));
+    apply(ParsedCommand.parse(ByteBuffer.wrap(command.toByteArray())));
   }
 
   private void apply(ParsedCommand command) {
     var outcome =
-        Transaction.apply(store, store.appliedPosition() + 1, List.of(command), _ -> false);
+        Transaction.apply(
+            store, store.appliedPosition() + 1, List.of(command), directory::isRevoked);
     assertThat(outcome.missed()).isEmpty();
   }
 
@@ -179,6 +271,12 @@ class StoreCrashTest {
           index < now.access().erasedBefore() && step.entry.header().kind() == Kind.MESSAGE;
       assertThat(store.entries(now.conversation()).served(now, index))
           .isEqualTo(Protos.bytes((erased ? step.entry.withBodyErased() : step.entry).encode()));
+      if (!isErased(step)) {
+        assertThat(fileOf(step)).contains(step.file);
+      }
+      if (!isRevoked(step)) {
+        assertThat(wrapsOf(step)).containsExactly(step.wrap);
+      }
     }
   }
 

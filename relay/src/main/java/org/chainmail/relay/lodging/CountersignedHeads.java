@@ -111,15 +111,17 @@ public final class CountersignedHeads {
   }
 
   private void keep(List<ByteString> claims, List<ByteString> signatures) {
+    List<KeptDating> copies = new ArrayList<>();
     for (int i = 0; i < claims.size(); i++) {
       if (!signatures.get(i).isEmpty()) {
-        teller.keepAndTell(
+        copies.add(
             KeptDating.newBuilder()
                 .setClaims(claims.get(i))
                 .setSignature(signatures.get(i))
                 .build());
       }
     }
+    teller.keepAndTell(copies);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

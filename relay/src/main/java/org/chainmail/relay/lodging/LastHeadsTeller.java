@@ -1,5 +1,8 @@
 package org.chainmail.relay.lodging;
 
+import org.chainmail.storage.StorageException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -34,6 +37,7 @@ import org.chainmail.wire.witness.Lodgements;
  * what the witnesses make of it.
  */
 public final class LastHeadsTeller {
+  private static final Logger LOG = LoggerFactory.getLogger(LastHeadsTeller.class);
   private static final long DIAL_MILLIS = 1000;
 
   /** By then, what was on its way at the revocation has been saved. */
@@ -60,7 +64,7 @@ public final class LastHeadsTeller {
       DirectoryState directory,
       Function<Revocation, List<LastHeads.Item>> headsFor,
       Folder datings) {
-    kept = new KeptDatings(datings);
+    kept = new KeptDatings(datings, directory::level);
     this.loop = loop;
     this.dialler = dialler;
     this.directory = directory;
@@ -70,6 +74,15 @@ public final class LastHeadsTeller {
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
   public void start(Supplier<List<HostAndPort>> listed) {
     loop.scheduleAtFixedRate(() -> dialNew(listed), 0, DIAL_MILLIS, TimeUnit.MILLISECONDS);
+    loop.scheduleWithFixedDelay(this::mergeFiles, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void mergeFiles() {
+    try {
+      kept.mergeFiles();
+    } catch (StorageException e) {
+      LOG.warn("The datings of revocations could not be merged: {}", e.toString());
+    }
   }
 
   private void dialNew(Supplier<List<HostAndPort>> listed) {
@@ -105,7 +118,9 @@ public final class LastHeadsTeller {
           answer(connection, Revocation.decode(asked.toByteArray()));
         }
         for (KeptDating copy : told.getToKeepList()) {
-          kept.keep(copy);
+          if (kept.keep(copy)) {
+            loop.execute(kept::save); // After the other frames that have arrived.
+          }
         }
         for (ByteString device : told.getRecalledList()) {
           kept.of(Protos.hash(device)).forEach(copy -> send(connection, copy));
@@ -141,14 +156,18 @@ public final class LastHeadsTeller {
     return knowsOf(revocation) ? headsFor.apply(revocation) : List.of();
   }
 
-  /** On any thread. A witness may have asked for it a moment too soon. */
-  void keepAndTell(KeptDating copy) {
+  /** On any thread. A witness may have asked for them a moment too soon. */
+  void keepAndTell(List<KeptDating> copies) {
     try {
-      kept.keep(copy);
+      for (KeptDating copy : copies) {
+        var _ = kept.keep(copy);
+      }
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
-    loop.execute(() -> List.copyOf(witnesses).forEach(witness -> send(witness, copy)));
+    kept.save();
+    loop.execute(
+        () -> List.copyOf(witnesses).forEach(witness -> copies.forEach(it -> send(witness, it))));
   }
 
   private static void send(Connection witness, KeptDating copy) {

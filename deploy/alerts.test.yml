@@ -131,6 +131,19 @@ tests:
             exp_annotations:
               summary: Closed phones are not being told of ordinary messages. The authority's log says why.
 
+  - name: a disk whose check ends every day is well, and one whose check has stopped is not
+    interval: 5m
+    input_series:
+      - {series: 'chainmail_disk_checked_timestamp_seconds{instance="n1"}', values: 0+300x900}
+      - {series: 'chainmail_disk_checked_timestamp_seconds{instance="n2"}', values: 0+0x900}
+    alert_rule_test:
+      - {eval_time: 71h, alertname: ChainmailDiskUnchecked}
+      - eval_time: 73h
+        alertname: ChainmailDiskUnchecked
+        exp_alerts:
+          - exp_labels: {instance: n2, severity: ticket}
+            exp_annotations: {summary: n2 is not finishing the daily check of its files.}
+
   - name: a backup that is a few seconds behind is well, and one that stands still is not
     interval: 1m
     input_series:

@@ -147,6 +147,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A replica on {{ $labels.instance }} failed a checksum and is being rebuilt.
+      - alert: ChainmailDiskUnchecked
+        expr: time() - chainmail_disk_checked_timestamp_seconds > 2 * 86400
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not finishing the daily check of its files."
       - alert: ChainmailFilesFailing
         expr: increase(chainmail_files_failures_total[2m]) > 0
         for: 3m

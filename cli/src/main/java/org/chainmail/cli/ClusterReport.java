@@ -6,6 +6,8 @@ import static org.chainmail.cli.ClusterHealth.replicaNodes;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,7 +140,8 @@ record ClusterReport(
             release.orElse(""));
       }
     }
-    TextTable shards = new TextTable("SHARD", "LEADER", "REPLICAS", "LOAD", "SIZE", "NOTE");
+    TextTable shards =
+        new TextTable("SHARD", "LEADER", "REPLICAS", "LOAD", "SIZE", "CHECKED", "NOTE");
     for (ShardStatus shard : status.getShardsList()) {
       shards.add(
           shard.getId(),
@@ -146,6 +149,7 @@ record ClusterReport(
           replicas(shard),
           String.format(Locale.ROOT, "%,d KiB/s", shard.getBytesASecond() >> 10),
           String.format(Locale.ROOT, "%,d MiB", shard.getSizeMib()),
+          checkedAt(shard).map(at -> hoursSince(at) + " h ago").orElse("not yet"),
           note(shard));
     }
     List<String> files = health().filesProblems();
@@ -368,6 +372,20 @@ record ClusterReport(
         .put("metrics_port", local.map(Server::metricsPort).orElse(null));
   }
 
+  /** When every replica that is up had last finished checking its files for damage. */
+  private static Optional<Instant> checkedAt(ShardStatus shard) {
+    return shard.getReplicasList().stream()
+        .filter(replica -> replica.getState() != ReplicaStatus.State.DOWN)
+        .map(ReplicaStatus::getCheckedMs)
+        .min(Long::compare)
+        .filter(millis -> millis > 0)
+        .map(Instant::ofEpochMilli);
+  }
+
+  private static long hoursSince(Instant then) {
+    return Math.max(0, Duration.between(then, Instant.now()).toHours());
+  }
+
   private static JsonObject json(ShardStatus shard) {
     return new JsonObject()
         .put("id", shard.getId())
@@ -378,6 +396,7 @@ record ClusterReport(
         .put("disputed", shard.getDisputed())
         .put("bytes_per_second", shard.getBytesASecond())
         .put("size_mib", shard.getSizeMib())
+        .put("checked_at", checkedAt(shard).map(Instant::toString).orElse(null))
         .put("crowded", shard.getCrowded())
         .put("moving", shard.getMoving())
         .put("may_have_lost_data", shard.getMayHaveLostData())

@@ -70,6 +70,15 @@ final class ClusterMetrics {
         "Shards led from here",
         shard -> reports.state(self, shard) == ReplicaStatus.State.LEADER);
     view.gauge(
+        "disk.checked.timestamp.seconds",
+        "When every shard here had last been checked for damage. 0 until the first check ends",
+        () ->
+            reports.of(self).getReplicasMap().values().stream()
+                    .mapToLong(replica -> replica.getStatus().getCheckedMs())
+                    .min()
+                    .orElseGet(System::currentTimeMillis)
+                / 1000);
+    view.gauge(
         "replica.lag.entries",
         "How far the furthest replica here is behind its leader",
         () ->

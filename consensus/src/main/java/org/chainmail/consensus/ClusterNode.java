@@ -35,7 +35,6 @@ import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.Slowness;
 import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
-import org.chainmail.consensus.replica.TransferPacer;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.monitor.DiskWatch;
@@ -49,7 +48,6 @@ final class ClusterNode implements Links.Receiver {
    */
   private static final long LOG_BYTES_A_NODE = 1L << 30;
 
-  private static final long SNAPSHOT_BYTES_A_SECOND = 64L << 20;
   private static final int TICKS_A_REPORT = 3;
 
   private final RaftCluster.Options options;
@@ -98,7 +96,6 @@ final class ClusterNode implements Links.Receiver {
             reports,
             maps::newest,
             workers,
-            new TransferPacer(() -> SNAPSHOT_BYTES_A_SECOND),
             this::snapshotEveryBytes,
             () -> listener.freeBytes(options.data()),
             listener::floorBytes,

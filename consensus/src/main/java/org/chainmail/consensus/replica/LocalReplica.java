@@ -459,6 +459,7 @@ final class LocalReplica implements Replica {
             ReplicaStatus.newBuilder()
                 .setNode(context.self())
                 .setState(state)
+                .setCheckedMs(context.store().scrub().progress().getFinishedMs())
                 .setTerm(leaderTerm != 0 ? leaderTerm : context.term())
                 .setLastPosition(context.store().last().getIndex())
                 // The others take a leader's for how far receipts have gone.

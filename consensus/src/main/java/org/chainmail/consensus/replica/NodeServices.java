@@ -15,7 +15,6 @@ import org.chainmail.consensus.placement.NodeReports;
  *
  * @param map the newest cluster map, which is already on the disk
  * @param workers runs tasks that block, each on a thread of its own
- * @param snapshotPacer paces the snapshots that this node sends
  * @param snapshotEveryBytes how much log one replica may gather before it takes a snapshot
  * @param floorBytes the free space that the node's disk should keep
  * @param onRoleChange asks for this node's report to be sent at once
@@ -26,7 +25,6 @@ public record NodeServices(
     NodeReports reports,
     Supplier<ClusterMap> map,
     Executor workers,
-    TransferPacer snapshotPacer,
     LongSupplier snapshotEveryBytes,
     LongSupplier freeBytes,
     LongSupplier floorBytes,

@@ -1,48 +1,49 @@
 package org.chainmail.consensus.replica;
 
-import java.util.Iterator;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.chainmail.consensus.peer.SnapshotFile;
+import org.chainmail.consensus.storage.Scrub;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Checks the snapshot's files after a start and then daily, so that damage is found while the other
- * replicas are still well. They are hard links, so this covers most of the machine's files too.
+ * Paces a replica's {@link Scrub}, so that damage is found while the other replicas are still well.
+ * A start goes on with the last pass or begins one, and another begins daily. For the lane.
  */
 final class Scrubber {
+  private static final Logger log = LoggerFactory.getLogger(Scrubber.class);
   private static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
-  private static final long BYTES_A_SECOND = 8 << 20;
 
   private final ReplicaContext context;
-  private final TransferPacer pacer = new TransferPacer(() -> BYTES_A_SECOND);
-  private final AtomicBoolean underWay = new AtomicBoolean();
-  private long nextNanos = System.nanoTime();
+  private final Scrub scrub;
+  private boolean underWay;
+  private long nextPassNanos = System.nanoTime();
+  private long nextStepNanos = nextPassNanos;
 
   Scrubber(ReplicaContext context) {
     this.context = context;
+    scrub = context.store().scrub();
   }
 
   void tick(long nowNanos) {
-    if (nowNanos - nextNanos >= 0 && underWay.compareAndSet(false, true)) {
-      nextNanos = nowNanos + INTERVAL_NANOS;
-      checkNext(context.store().snapshots().manifest().getFilesList().iterator());
+    boolean isPassDue = nowNanos - nextPassNanos >= 0;
+    if (!underWay && nowNanos - nextStepNanos >= 0 && (isPassDue || scrub.isAmidPass())) {
+      underWay = true;
+      nextPassNanos = isPassDue ? nowNanos + INTERVAL_NANOS : nextPassNanos;
+      context.services().workers().execute(() -> context.attempt(() -> step(nowNanos)));
     }
   }
 
-  private void checkNext(Iterator<SnapshotFile> files) {
-    if (!files.hasNext() || context.stopped()) {
-      underWay.set(false);
-      return;
-    }
-    SnapshotFile file = files.next();
-    pacer
-        .turnFor(file.getSize(), context.services().workers())
-        .execute(
-            () -> {
-              if (!context.stopped()) {
-                context.attempt(() -> context.store().snapshots().verifyIfCurrent(file));
-              }
-              checkNext(files);
-            });
+  private void step(long startNanos) throws IOException {
+    Scrub.Step step = scrub.step(context.snapshotCheck(), System.currentTimeMillis());
+    context.inLane(
+        () -> {
+          scrub.save(step);
+          underWay = false;
+          nextStepNanos = startNanos + (long) (1e9 * step.bytes() / scrub.bytesASecond());
+          if (!scrub.isAmidPass() && step.bytes() > 0) {
+            log.info("{} has checked all its files", context);
+          }
+        });
   }
 }

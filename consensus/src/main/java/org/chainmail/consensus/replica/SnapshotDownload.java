@@ -8,10 +8,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.FetchChunk;
 import org.chainmail.consensus.peer.Manifest;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Pulls a snapshot from the leader one chunk at a time, so that it never fills the link. */
+/** Pulls a snapshot from the leader as fast as its {@link FetchWindow} allows. */
 final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Source {
   private static final Duration AWAIT_ROOM = Duration.ofSeconds(2);
   private static final Logger log = LoggerFactory.getLogger(SnapshotDownload.class);
@@ -33,7 +36,8 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
   private final long index;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean cancelled;
-  private volatile CompletableFuture<PeerReply> fetching = new CompletableFuture<>();
+  private final FetchWindow window = new FetchWindow();
+  private final Map<Thread, CompletableFuture<PeerReply>> fetching = new ConcurrentHashMap<>();
 
   SnapshotDownload(ReplicaContext context, String leader, long index) {
     this.context = context;
@@ -61,6 +65,7 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
           .store()
           .snapshots()
           .download(Manifest.parseFrom(readChunk("", 0)), this, context.snapshotCheck());
+      log.info("{} has fetched and checked snapshot {}", context, index);
       context.services().meters().counter("chainmail.snapshots.fetched").increment();
       reset();
     } catch (NoRoomException e) {
@@ -102,12 +107,36 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
     requireRoom(Snapshot.CHUNK_BYTES); // Other replicas may be downloading too.
     FetchChunk.Builder chunk =
         FetchChunk.newBuilder().setSnapshot(index).setFile(name).setOffset(offset);
-    fetching =
-        context.services().links().call(leader, context.newRequest().setFetch(chunk).build());
-    if (cancelled) {
-      throw new CancellationException();
+    window.enter();
+    try {
+      long startNanos = System.nanoTime();
+      ByteString data = fetch(chunk);
+      if (data.size() == Snapshot.CHUNK_BYTES) {
+        LockSupport.parkNanos(window.onFetched(System.nanoTime() - startNanos));
+      }
+      return data;
+    } finally {
+      window.leave();
     }
-    return fetching.join().getData();
+  }
+
+  private ByteString fetch(FetchChunk.Builder chunk) {
+    CompletableFuture<PeerReply> reply =
+        context.services().links().call(leader, context.newRequest().setFetch(chunk).build());
+    fetching.put(Thread.currentThread(), reply);
+    try {
+      if (cancelled) {
+        throw new CancellationException();
+      }
+      return reply.join().getData();
+    } finally {
+      var _ = fetching.remove(Thread.currentThread());
+    }
+  }
+
+  @Override
+  public int filesAtOnce() {
+    return FetchWindow.MOST;
   }
 
   @Override
@@ -119,7 +148,7 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
   @Override
   public void cancel() {
     cancelled = true;
-    fetching.cancel(false);
+    fetching.values().forEach(reply -> reply.cancel(false));
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.chainmail.consensus.replica;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.consensus.peer.FetchChunk;
 import org.chainmail.consensus.peer.PeerReply;
@@ -18,12 +17,7 @@ final class SnapshotServer {
   }
 
   CompletableFuture<PeerReply> fetch(FetchChunk chunk) {
-    Executor paced =
-        context
-            .services()
-            .snapshotPacer()
-            .turnFor(Snapshot.CHUNK_BYTES, context.services().workers());
-    return CompletableFuture.supplyAsync(() -> read(chunk), paced);
+    return CompletableFuture.supplyAsync(() -> read(chunk), context.services().workers());
   }
 
   /** A bad copy may come from a bad original, which would otherwise be offered for ever. */

@@ -6,11 +6,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Spaces out transfers to a rate, without blocking a thread. Thread-safe. */
-public final class TransferPacer {
+final class TransferPacer {
   private final LongSupplier bytesASecond;
   private long freeAtNanos = System.nanoTime();
 
-  public TransferPacer(LongSupplier bytesASecond) {
+  TransferPacer(LongSupplier bytesASecond) {
     this.bytesASecond = bytesASecond;
   }
 

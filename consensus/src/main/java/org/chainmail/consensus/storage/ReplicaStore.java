@@ -10,19 +10,20 @@ import java.util.function.UnaryOperator;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
-import org.chainmail.consensus.peer.SnapshotFile;
 
 /**
  * Everything that one replica keeps: its term and vote, log, snapshots and machine. Thread-safe.
  */
 public final class ReplicaStore implements AutoCloseable {
   private static final String STATE = "state";
+  private static final String CHECKED = "checked";
   static final String LOG = "log";
   static final String SNAPSHOTS = "snapshots";
   static final String MACHINE = "machine";
 
   private final Path folder;
   private final SnapshotStore snapshots;
+  private final Scrub scrub;
   private final SegmentLog log;
   private volatile ReplicaState state;
 
@@ -39,6 +40,7 @@ public final class ReplicaStore implements AutoCloseable {
     this.folder = folder;
     this.state = readState(folder);
     this.snapshots = new SnapshotStore(folder.resolve(SNAPSHOTS), background);
+    this.scrub = new Scrub(folder.resolve(CHECKED), snapshots);
     this.log = SegmentLog.open(folder.resolve(LOG), snapshotIndex(), segmentBytes);
   }
 
@@ -70,6 +72,10 @@ public final class ReplicaStore implements AutoCloseable {
 
   public SnapshotStore snapshots() {
     return snapshots;
+  }
+
+  public Scrub scrub() {
+    return scrub;
   }
 
   public Path machineFolder() {
@@ -106,9 +112,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** About what {@link #backUp} would write. */
   public long backupBytes() {
-    Manifest snapshot = snapshots.manifest();
-    return snapshot.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum()
-        + log.bytesAfter(snapshot.getPosition().getIndex());
+    return snapshots.bytes() + log.bytesAfter(snapshotIndex());
   }
 
   /** About what a new replica would take. It holds the log's entries a second time once applied. */

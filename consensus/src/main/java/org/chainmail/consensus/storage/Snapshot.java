@@ -1,5 +1,6 @@
 package org.chainmail.consensus.storage;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +155,18 @@ public record Snapshot(Path folder, Manifest manifest) {
   }
 
   private Optional<SnapshotFile> find(String name) {
-    return manifest.getFilesList().stream().filter(file -> file.getName().equals(name)).findAny();
+    int place = placeOf(name);
+    return place < 0 ? Optional.empty() : Optional.of(manifest.getFiles(place));
+  }
+
+  List<SnapshotFile> filesAfter(String name) {
+    return manifest.getFilesList().subList(Math.abs(placeOf(name) + 1), manifest.getFilesCount());
+  }
+
+  /** A manifest is in the order of names. */
+  private int placeOf(String name) {
+    return Collections.binarySearch(
+        Lists.transform(manifest.getFilesList(), SnapshotFile::getName), name);
   }
 
   private boolean isLinkedTo(String name, Path path) throws IOException {

@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,9 +23,6 @@ import org.slf4j.LoggerFactory;
  * only one snapshot may be saved or downloaded at a time.
  */
 public final class SnapshotStore {
-  /** A download is synced as it goes, so that a log's sync never waits behind a large file. */
-  private static final long SYNC_EVERY_BYTES = 8 << 20;
-
   private static final String SAVING = "saving";
   private static final String DOWNLOADING = "downloading";
   private static final Logger log = LoggerFactory.getLogger(SnapshotStore.class);
@@ -39,6 +35,11 @@ public final class SnapshotStore {
   /** Another node's snapshot. Its failures are unchecked, to tell them from our own disk's. */
   public interface Source {
     ByteString readChunk(String name, long offset);
+
+    /** From how many threads it may be read, each with a file of its own. */
+    default int filesAtOnce() {
+      return 1;
+    }
 
     /** Throws unless the disk has room for so much more. */
     default void requireRoom(long bytes) {}
@@ -113,18 +114,9 @@ public final class SnapshotStore {
     CompletableFuture.runAsync(() -> {}, deletions).join();
   }
 
-  /** Checks one file, unless the newest snapshot no longer has it. */
-  public void verifyIfCurrent(SnapshotFile file) throws IOException {
-    Snapshot current = hold();
-    if (current != null) {
-      try {
-        if (current.manifest().getFilesList().contains(file)) {
-          current.verify(file);
-        }
-      } finally {
-        release(current);
-      }
-    }
+  /** The size of the newest snapshot. */
+  long bytes() {
+    return manifest().getFilesList().stream().mapToLong(SnapshotFile::getSize).sum();
   }
 
   /** Adds the saver's files to the manifest, and makes the result the newest snapshot. */
@@ -164,9 +156,7 @@ public final class SnapshotStore {
     }
     Disk.delete(earlier);
     source.requireRoom(missing.stream().mapToLong(SnapshotFile::getSize).sum());
-    for (SnapshotFile file : missing) {
-      fetch(source, file, draft.files());
-    }
+    new FileFetcher(source, draft.files(), missing).fetchAll();
     try {
       draft.checkNewerThan(null, contents);
     } catch (DamageException e) {
@@ -189,21 +179,6 @@ public final class SnapshotStore {
       }
     }
     return false;
-  }
-
-  private static void fetch(Source source, SnapshotFile file, Path files) throws IOException {
-    try (FileOutputStream out = new FileOutputStream(files.resolve(file.getName()).toFile())) {
-      for (long offset = 0; offset < file.getSize(); offset += Snapshot.CHUNK_BYTES) {
-        source.readChunk(file.getName(), offset).writeTo(out);
-        if (offset > 0 && offset % SYNC_EVERY_BYTES == 0) {
-          out.getFD().sync();
-        }
-      }
-      out.getFD().sync();
-    }
-    if (!Snapshot.holdsIntact(files, file)) {
-      throw source.onDamage(file.getName() + " fails its checksum");
-    }
   }
 
   private void commit(Snapshot draft) throws IOException {

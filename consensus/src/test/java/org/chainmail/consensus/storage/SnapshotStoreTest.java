@@ -10,7 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.BrokenBarrierException;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.chainmail.consensus.Faults;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.SnapshotFile;
@@ -27,7 +31,7 @@ class SnapshotStoreTest {
       };
 
   @TempDir Path folder;
-  private final Set<String> fetched = new TreeSet<>();
+  private final Set<String> fetched = new ConcurrentSkipListSet<>();
 
   @Test
   void downloadReusesAFileOnlyIfItsContentMatches() throws IOException {
@@ -103,6 +107,46 @@ class SnapshotStoreTest {
             .build();
     assertThatThrownBy(() -> store.download(escaping, source(offered, ""), ANY))
         .hasMessageContaining("outside");
+  }
+
+  @Test
+  void filesAreFetchedSideBySideAndAFailureOfOneFailsAll() throws IOException {
+    Snapshot offered = store("leader", 9, Map.of("a", LARGE, "b", LARGE, "c", LARGE)).hold();
+    SnapshotStore follower = new SnapshotStore(folder.resolve("follower"), Runnable::run);
+    assertThatThrownBy(
+            () -> follower.download(offered.manifest(), threeAtOnce(source(offered, "b")), ANY))
+        .hasMessage("link down");
+    assertThat(follower.hold()).isNull();
+
+    follower.dropDownload();
+    follower.download(offered.manifest(), threeAtOnce(source(offered, "")), ANY);
+    follower.hold().verify();
+  }
+
+  /** Gives no file's first chunk until three are wanted. */
+  private static SnapshotStore.Source threeAtOnce(SnapshotStore.Source source) {
+    CyclicBarrier all = new CyclicBarrier(3);
+    return new SnapshotStore.Source() {
+      @Override
+      public ByteString readChunk(String name, long offset) {
+        try {
+          var _ = offset == 0 ? all.await(1, TimeUnit.MINUTES) : 0;
+        } catch (InterruptedException | BrokenBarrierException | TimeoutException e) {
+          throw new AssertionError(e);
+        }
+        return source.readChunk(name, offset);
+      }
+
+      @Override
+      public int filesAtOnce() {
+        return 3;
+      }
+
+      @Override
+      public RuntimeException onDamage(String problem) {
+        return source.onDamage(problem);
+      }
+    };
   }
 
   private SnapshotStore store(String name, long index, Map<String, String> files)

@@ -57,7 +57,8 @@ class DamagedFilesTest {
           "shard-0/machine/db/entries-.*",
           "shard-0/machine/db/table-.*",
           "shard-0/machine/db/.*sst",
-          "shard-0/machine/db/.*blob",
+          "shard-0/machine/db/chunks-.*",
+          "shard-0/machine/db/wraps-.*",
           "shard-0/machine/db/(MANIFEST.*|CURRENT)",
           "shard-0/machine/db/.*log");
   private static final List<String> WITNESS_FILES =
@@ -100,7 +101,7 @@ class DamagedFilesTest {
       cluster.start();
       try (Device ann = newDevice("phone")) {
         ward = found(ann);
-        eventually(() -> write() && !filesOf(replica(true), ".*snapshots/.*blob").isEmpty());
+        eventually(() -> write() && !filesOf(replica(true), ".*snapshots/.*/chunks-.*").isEmpty());
         List<String> kinds = shuffled(NODE_FILES);
         List<Harm> harms = shuffled(List.of(Harm.values()));
         List<Copying> copying = shuffled(List.of(Copying.values()));

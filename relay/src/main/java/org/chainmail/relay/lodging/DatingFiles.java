@@ -97,7 +97,8 @@ final class DatingFiles {
       try (Folder.File file = folder.open(place.file)) {
         int length = (int) Math.clamp(place.length, 0, file.size());
         Copy copy =
-            new Copy(place.device, ByteString.copyFrom(file.read(Math.max(0, place.offset), length)));
+            new Copy(
+                place.device, ByteString.copyFrom(file.read(Math.max(0, place.offset), length)));
         if (copy.check() == place.check && found.add(place.check)) {
           copies.add(copy);
         }

@@ -1,8 +1,5 @@
 package org.chainmail.relay.lodging;
 
-import org.chainmail.storage.StorageException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -24,12 +21,15 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.storage.Folder;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.KeptDating;
 import org.chainmail.wire.witness.LastHeads;
 import org.chainmail.wire.witness.Lodgements;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells each witness, when it asks, how far the conversations had come in which a device that has

@@ -36,11 +36,11 @@ import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.Eraser;
 import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
-import org.chainmail.relay.store.Upkeep;
 import org.chainmail.relay.store.WrapPurge;
 import org.chainmail.relay.trace.Step;
 import org.chainmail.storage.StorageException;
@@ -49,9 +49,12 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.witness.LastHeads;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica of a shard: applies its log, and serves devices while it leads. */
 final class Shard implements ShardMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private final int number;
   private final Path folder;
@@ -66,7 +69,6 @@ final class Shard implements ShardMachine {
   private final Resumer resumer;
   private final Echoes echoes;
   private final DigestLearner learner;
-  private final Upkeep upkeep;
   private final Rewriter rewriter;
   private final Salvage salvage;
   private final Optional<ObjectKeeper> objects;
@@ -101,7 +103,6 @@ final class Shard implements ShardMachine {
     resumer = new Resumer(number, recent, outlet, services);
     echoes = new Echoes(number, outlet, scheduler);
     learner = new DigestLearner(whereabouts, recent.trails());
-    upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
     salvage = new Salvage(number, services);
     objects = services.files().map(bucket -> new ObjectKeeper(number, bucket, services));
@@ -194,7 +195,9 @@ final class Shard implements ShardMachine {
     withStore(
         current -> {
           WrapPurge.due(current, services.directory()).run();
-          upkeep.step(current);
+          if (Eraser.eraseOrdered(current)) {
+            LOG.info("Shard {} erased what its conversations' admins ordered", number);
+          }
           discardOldDrafts(current);
         });
   }

@@ -15,7 +15,7 @@ import org.chainmail.storage.Changes;
  * entries, so each replica does this in the background; {@link StoredEntries#served} hides the
  * bodies meanwhile, and {@link Erased} takes them out of the files.
  */
-final class Eraser {
+public final class Eraser {
   private static final int STEP_ENTRIES = 1024;
 
   /** Of one order in one step, so that a long order does not hold up the others. */
@@ -35,7 +35,7 @@ final class Eraser {
   }
 
   /** Takes every order a step further, and gives whether any is now complete. */
-  static boolean eraseOrdered(ChainStore store) {
+  public static boolean eraseOrdered(ChainStore store) {
     List<Order> orders = new ArrayList<>();
     store
         .facts()

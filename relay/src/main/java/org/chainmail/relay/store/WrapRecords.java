@@ -33,7 +33,7 @@ final class WrapRecords {
     }
     byte[] rest = wrap.toBuilder().clearDevice().clearEpoch().build().toByteArray();
     changes.put(Table.WRAP, key, ChainStore.number(files.wraps().append(groupOf(key), rest)));
-    return wrap.getSerializedSize() - Long.BYTES;
+    return (long) wrap.getSerializedSize() - Long.BYTES;
   }
 
   /** Empty if it has been erased since the value was read. */

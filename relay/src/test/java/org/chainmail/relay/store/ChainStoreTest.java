@@ -73,7 +73,6 @@ class ChainStoreTest {
   private final Rewriter rewriter =
       new Rewriter(0, () -> freeBytes, () -> nowNanos += 1_000_000_000L);
 
-  private final Upkeep upkeep = new Upkeep(0, () -> nowNanos);
   private final DirectoryState directory = new DirectoryState();
 
   @BeforeEach
@@ -382,7 +381,7 @@ class ChainStoreTest {
       append(sent.getLast());
     }
     append(staff.control("alice", state(), new Control.Erase(290)));
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     rewriter.step(store);
 
     assertThat(store.entries(id).entry(289).isErased()).isTrue();
@@ -417,7 +416,7 @@ class ChainStoreTest {
       append(staff.control("nurse1", state(), new Control.Erase(57)));
     }
     assertThat(onDisk()).contains("old result");
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     rewriter.step(store);
 
     assertThat(onDisk()).contains("new result").doesNotContain("old result");
@@ -529,13 +528,13 @@ class ChainStoreTest {
     append(staff.message("alice", state(), "old result"));
     apply(op().setFreeze(Protos.bytes(id)));
     apply(op().setLateErasure(Protos.bytes(lateOrderToEraseBefore(4).encode())));
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
 
     for (String text : List.of("lost result", "lost dose", "kept note")) {
       apply(op().setReturned(staff.run(state().head(), staff.message("alice", state(), text))));
     }
     reopen();
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     rewriter.step(store);
 
     assertThat(onDisk())
@@ -554,12 +553,12 @@ class ChainStoreTest {
     apply(op().setUser("alice").setChunk(chunk));
 
     apply(op().setLateErasure(Protos.bytes(lateOrderToEraseBefore(2).encode())));
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     assertThat(store.chunks().chunk(id, Hash.digest(photo.toByteArray()))).contains(photo);
     assertThat(LateOrders.coverAllOf(store, id)).isFalse();
 
     apply(op().setLateErasure(Protos.bytes(lateOrderToEraseBefore(3).encode())));
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     reopen();
     rewriter.step(store);
     assertThat(onDisk()).doesNotContain("lost photo");
@@ -586,7 +585,7 @@ class ChainStoreTest {
     }
     store.snapshot(elsewhere.resolve("snapshot"));
     append(staff.control("alice", state(), new Control.Erase(31)));
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     rewriter.step(store);
     assertThat(onDisk()).hasSizeLessThan(500_000);
     assertThat(replayed()).isEqualTo(state());
@@ -668,7 +667,7 @@ class ChainStoreTest {
     append(staff.control("alice", state(), new Control.Erase(index + 1)));
     ByteString served = store.entries(id).served(state(), index);
     assertThat(Entry.decode(id, served.toByteArray()).isErased()).isTrue();
-    upkeep.step(store);
+    Eraser.eraseOrdered(store);
     rewriter.step(store);
     boolean left = Erased.BODIES.isIn(store.files());
     assertThat(store.entries(id).entry(index).isErased()).isEqualTo(!left);
@@ -706,11 +705,8 @@ class ChainStoreTest {
   }
 
   @Test
-  void aFlippedBitInAMessageThatNobodyReadsIsFound() throws IOException {
+  void aFlippedBitInAMessageThatNobodyReadsIsFound(@TempDir Path snapshots) throws IOException {
     found(List.of("alice"));
-    for (int i = 0; i < 20; i++) { // More than one step's worth.
-      append(staff.message("alice", state(), "x".repeat(500_000)));
-    }
     append(staff.message("alice", state(), "stop dose"));
     flushAndClose();
     try (Stream<Path> files = Files.walk(folder)) {
@@ -721,15 +717,15 @@ class ChainStoreTest {
       }
     }
     open();
-    upkeep.step(store);
-    assertThatThrownBy(() -> upkeep.step(store))
+    assertThatThrownBy(() -> checkNewSnapshot(snapshots))
         .isInstanceOfSatisfying(
             StorageException.class,
             e -> assertThat(e.kind()).isEqualTo(StorageException.Cause.DAMAGE));
   }
 
   @Test
-  void aMissingFileOfAttachmentsIsDamageAndNotAFailingDisk() throws IOException {
+  void aMissingFileOfAttachmentsIsDamageAndNotAFailingDisk(@TempDir Path snapshots)
+      throws IOException {
     found(List.of("alice"));
     ByteString photo = ByteString.copyFromUtf8("stop dose ".repeat(50));
     apply(op().setChunk(PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo)));
@@ -740,7 +736,7 @@ class ChainStoreTest {
       }
     }
     open();
-    assertThatThrownBy(() -> upkeep.step(store))
+    assertThatThrownBy(() -> checkNewSnapshot(snapshots))
         .isInstanceOfSatisfying(
             StorageException.class,
             e -> assertThat(e.kind()).isEqualTo(StorageException.Cause.DAMAGE));
@@ -817,6 +813,12 @@ class ChainStoreTest {
         manifest,
         Arrays.copyOf(Files.readAllBytes(manifest), sizes.get(flushesKept).intValue() + 5));
     assertThatThrownBy(this::open).isInstanceOf(IOException.class);
+  }
+
+  private void checkNewSnapshot(Path snapshots) throws IOException {
+    Path snapshot = snapshots.resolve("new");
+    store.snapshot(snapshot);
+    ChainStore.check(snapshot, store.appliedPosition(), Set.of(snapshot.toFile().list()), TUNING);
   }
 
   private void upload(String text) {

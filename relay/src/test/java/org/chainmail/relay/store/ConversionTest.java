@@ -60,7 +60,7 @@ class ConversionTest {
       ByteBuffer command = ByteBuffer.wrap(Files.readAllBytes(fixture.resolve("command")));
       long next = store.appliedPosition() + 1;
       Transaction.apply(store, next, List.of(ParsedCommand.parse(command)), _ -> false);
-      new Upkeep(0, () -> 0).step(store);
+      Eraser.eraseOrdered(store);
       new Rewriter(0, () -> Long.MAX_VALUE, () -> 0).step(store);
     }
     try (ChainStore store = new ChainStore(0, folder, TUNING)) {

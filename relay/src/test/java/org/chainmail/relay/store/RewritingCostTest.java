@@ -93,7 +93,7 @@ class RewritingCostTest {
     apply(op().setLevel(4));
     erasePatient();
     revoke();
-    new Upkeep(0, () -> 0).step(store);
+    Eraser.eraseOrdered(store);
     WrapPurge.due(store, directory).run();
     tidy();
     tidy();
@@ -217,7 +217,7 @@ class RewritingCostTest {
 
   private void tidy() {
     WrapPurge.due(store, directory).run();
-    new Upkeep(0, () -> 0).step(store);
+    Eraser.eraseOrdered(store);
     Rewriter rewriter = new Rewriter(0, () -> freeBytes, () -> nowNanos);
     nowNanos += TimeUnit.MINUTES.toNanos(1);
     rewriter.step(store);

@@ -50,7 +50,7 @@ public final class SizeBenchmark {
     long startNanos = System.nanoTime();
     try (ChainStore store = new ChainStore(0, Path.of(arguments[0]), tuning);
         ScheduledExecutorService syncs = Executors.newSingleThreadScheduledExecutor()) {
-      new Upkeep(0, () -> 0).step(store);
+      Eraser.eraseOrdered(store);
       if (arguments.length > 1) {
         var _ = syncs.scheduleWithFixedDelay(store::sync, 0, 50, TimeUnit.MILLISECONDS);
         new SizeBenchmark(store).fill(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));

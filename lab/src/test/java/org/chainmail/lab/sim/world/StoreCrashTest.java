@@ -34,13 +34,13 @@ import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommandWriter;
+import org.chainmail.relay.store.Eraser;
 import org.chainmail.relay.store.Extension;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
-import org.chainmail.relay.store.Upkeep;
 import org.chainmail.relay.store.WrapPurge;
 import org.chainmail.storage.Folder;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -184,7 +184,7 @@ class StoreCrashTest {
 
   private void tidy() {
     WrapPurge.due(store, directory).run();
-    new Upkeep(0, () -> 0).step(store);
+    Eraser.eraseOrdered(store);
     new Rewriter(0, () -> Long.MAX_VALUE, () -> nowNanos += TimeUnit.MINUTES.toNanos(1))
         .step(store);
   }

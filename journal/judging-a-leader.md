@@ -50,9 +50,6 @@ With seed 3, 0.6.0's ten seconds of about 250 are gone. But the worst seconds ar
 ## What is left
 
 - A node that is short of processor time without long pauses shows it only in its queues, and those are not in its delay. The age of its oldest unapplied command and unwritten push should be.
-- Gateways are still named one at a time, against the next slowest, after a watch of up to 10 s. At full size two gateways that lost 25% and 31% of their time kept most of their devices, and were behind a third of the slowest 1%.
-  In a later run, none of several starved gateways was relieved. Moving devices is now cheap, so the same comparison with a brake should replace the watch and the rests.
-- An election may choose a replica that is known to be slow. At full size one did, and handed over 2.7 s later.
 - A healed site's devices come back by their own random timers, whether or not there is room, and each lost spare costs a full handshake. The plan is that a gateway grants returns: it answers a spare's ping with "not now" while its own pushes wait, takes handshakes only then too, and resumes TLS sessions.
 
 ## Two verdicts that changed
@@ -60,3 +57,11 @@ With seed 3, 0.6.0's ten seconds of about 250 are gone. But the worst seconds ar
 0.6.0 called neither of these slow: a stop of 60 ms after each 300 ms, and one of 20 ms after each 10 ms. Both are now gross,
 so the shard is handed over if another replica does better. Each delays far more than 1% of the messages. The cost is more
 changes of leader on a busy host: 8 against 3, and 1 against 0, in the two sound pairs of runs on one machine. `StoppagesTest` pins both.
+
+## Time that is stolen in short slices
+
+In a later run at full size a leader's host took 53% of its time. Its sequencer, commit and applying took 137 ms against 29 at the median, and it kept its shard for 45 s. Bare round trips to it had a median of only 9.5 ms.
+It was handed the shard back as soon as the load ended. So the kernel's own count of stolen time is now part of the comparison, as 180 ms × s² / (1 − s) for a share s. That is fitted to this one case, and its shape is a guess.
+Only the difference between two hosts counts, or a busy host under all nodes would hide a slow disk.
+
+A replica's mean delay over about 15 s, with that included, now decides the order of campaigns in an election, and whether the lead goes back to it.

@@ -283,6 +283,7 @@ final class ClusterNode implements Links.Receiver {
       replicas.tick();
       if (++ticks % TICKS_A_REPORT == 0) {
         measureDisk();
+        gossip.measureHost();
         reportSoon();
         replicas
             .machine(Groups.META)

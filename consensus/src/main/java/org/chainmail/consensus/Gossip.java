@@ -22,9 +22,11 @@ import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.Remoteness;
 import org.chainmail.consensus.placement.SlowNodes;
 import org.chainmail.consensus.placement.Slowness;
+import org.chainmail.consensus.placement.StolenDelay;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
+import org.chainmail.wire.StolenTime;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Trades reports and maps with the linked nodes, and tells the listener what they show. It needs no
  * meta group, so messages find their leaders while that is down. Network thread only, but for
- * {@link #leaderOf}, {@link #isAtEase} and {@link #onBulkLoad}.
+ * {@link #leaderOf}, {@link #isAtEase}, {@link #measureHost} and {@link #onBulkLoad}.
  */
 final class Gossip {
   private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -47,6 +49,7 @@ final class Gossip {
   private final OutsideRecord outside;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
   private final OwnExertion exertion = new OwnExertion(System.nanoTime());
+  private final StolenDelay stolen = new StolenDelay();
   private final LastingDelay lastingDelay = new LastingDelay(System.nanoTime());
   private final LastingDelay lastingQueue = new LastingDelay(System.nanoTime());
   private final Set<Integer> lostShards = new HashSet<>();
@@ -80,6 +83,10 @@ final class Gossip {
   @Nullable String leaderOf(int shard) {
     Hint hint = hints.get(shard);
     return hint == null ? null : hint.node;
+  }
+
+  void measureHost() {
+    stolen.onReading(StolenTime.secondsPerCpu(), System.nanoTime());
   }
 
   void onBulkLoad() {
@@ -169,7 +176,9 @@ final class Gossip {
     report
         .setWarmingUp(excused)
         .setDelayMillis(Ints.saturatedCast(delayMillis))
-        .setLastingDelayMillis(lastingDelay.note(excused ? 0 : delayMillis, nowNanos));
+        .setStolenDelayMillis(stolen.millis())
+        .setLastingDelayMillis(
+            lastingDelay.note(excused ? 0 : delayMillis + stolen.millis(), nowNanos));
   }
 
   /** Without the figures that change with every command. */
@@ -177,6 +186,7 @@ final class Gossip {
     NodeReport.Builder roles =
         report.toBuilder()
             .clearDelayMillis()
+            .clearStolenDelayMillis()
             .clearLastingDelayMillis()
             .clearSpareMib()
             .clearNeighbourMicros();

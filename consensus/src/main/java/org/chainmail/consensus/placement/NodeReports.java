@@ -99,9 +99,11 @@ public final class NodeReports {
         && serving.stream().allMatch(node -> of(node, group).getUnwitnessed());
   }
 
-  /** By their latest reports, whether or not either is named. */
+  /** As leaders, by their latest reports. What both hosts take alike hides nothing. */
   public Slowness slowness(String node, String beside) {
-    return Slowness.of(of(node).getDelayMillis(), of(beside).getDelayMillis());
+    int stolen = of(node).getStolenDelayMillis() - of(beside).getStolenDelayMillis();
+    return Slowness.of(
+        of(node).getDelayMillis() + Math.max(0, stolen), of(beside).getDelayMillis());
   }
 
   /** Whether one node is slower than another, or has lately been and may well be again. */
@@ -110,7 +112,7 @@ public final class NodeReports {
         || Slowness.of(of(node).getLastingDelayMillis(), recordMillis(beside)) != Slowness.NONE;
   }
 
-  public int recordMillis(String node) {
+  private int recordMillis(String node) {
     return Math.max(of(node).getDelayMillis(), of(node).getLastingDelayMillis());
   }
 

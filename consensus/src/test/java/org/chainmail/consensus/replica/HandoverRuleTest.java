@@ -15,6 +15,7 @@ import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.NodeReports;
+import org.chainmail.consensus.placement.StolenDelay;
 import org.junit.jupiter.api.Test;
 
 class HandoverRuleTest {
@@ -130,6 +131,35 @@ class HandoverRuleTest {
     assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("c", "b");
     reports.remove("c");
     assertThat(HandoverRule.forElection(rivals, SHARD, "b", reports)).containsExactly("b", "c");
+  }
+
+  @Test
+  void aLeaderWhoseHostTakesHalfOfItsTimeGivesWayThoughItsProbesAreQuick() {
+    delays(10, 5, 5);
+    steal(0.53, 0.53, 0.53);
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+    steal(0.15, 0, Double.NaN);
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+    steal(0.53, 0.5, 0.22);
+    assertThat(after(Duration.ofSeconds(1))).contains("c");
+  }
+
+  @Test
+  void whatEveryHostTakesHidesNoSlowLeader() {
+    delays(SLOW, FAST, FAST);
+    steal(0.5, 0.5, 0.5);
+    assertThat(after(Duration.ofSeconds(1))).contains("b");
+  }
+
+  private void steal(double a, double b, double c) {
+    Map.of("a", a, "b", b, "c", c)
+        .forEach(
+            (node, share) -> {
+              StolenDelay delay = new StolenDelay();
+              delay.onReading(100, 0);
+              delay.onReading(100 + share, TimeUnit.SECONDS.toNanos(1));
+              amend(node, report -> report.setStolenDelayMillis(delay.millis()));
+            });
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +43,7 @@ final class Patches {
     for (int at = 0; at <= Math.min(old.length, INDEXED_BYTES) - Long.BYTES; at += Long.BYTES) {
       places[slotOf(wordAt(old, at))] = (short) at;
     }
+    checkArgument(next.arrayOffset() == 0 && next.position() == 0);
     int room = 2 * next.limit() + 16;
     patch = patch.length < room ? new byte[room] : patch;
     CodedOutputStream out = CodedOutputStream.newInstance(patch);
@@ -88,7 +91,7 @@ final class Patches {
   }
 
   private static int slotOf(long word) {
-    return (int) (word * SCATTER >>> (Long.SIZE - SLOT_BITS));
+    return (int) ((word * SCATTER) >>> (Long.SIZE - SLOT_BITS));
   }
 
   static ByteBuffer apply(byte[] old, ByteBuffer patch) {

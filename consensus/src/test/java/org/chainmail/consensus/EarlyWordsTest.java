@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +81,27 @@ class EarlyWordsTest {
 
     proposeToKeepersAlone("stop");
     assertThat(a.commands(0)).doesNotContain("stop");
+  }
+
+  /** JRaft writes over a request's bytes once it is answered, and a word may be sent after that. */
+  @Test
+  void aWordsCommandsStayAsTheyWereProposed() throws IOException {
+    create();
+    Map<Entry, String> asLodged = Collections.synchronizedMap(new IdentityHashMap<>());
+    keepers.lost =
+        word -> {
+          word.tail().forEach(it -> asLodged.putIfAbsent(it, it.command().toStringUtf8()));
+          return false;
+        };
+
+    for (int i = 100; i < 300; i++) {
+      cluster.commit(0, "dose " + i);
+    }
+    keepers.lost = _ -> false;
+
+    assertThat(asLodged)
+        .isNotEmpty()
+        .allSatisfy((entry, was) -> assertThat(entry.command().toStringUtf8()).isEqualTo(was));
   }
 
   @Test

@@ -37,7 +37,9 @@ final class UncommittedTail {
       int to = from + (int) entry.getDataLen();
       if (++index > markedThrough && !waiting.containsKey(index)) {
         boolean isData = entry.getType() == EntryType.ENTRY_TYPE_DATA;
-        waiting.put(index, isData ? request.getData().substring(from, to) : ByteString.EMPTY);
+        ByteString shared = isData ? request.getData().substring(from, to) : ByteString.EMPTY;
+        // JRaft reuses the request's buffer as soon as that follower has answered.
+        waiting.put(index, ByteString.copyFrom(shared.asReadOnlyByteBuffer()));
       }
       from = to;
     }

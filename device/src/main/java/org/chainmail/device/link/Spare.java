@@ -17,6 +17,9 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
   /** News that came here so lately may have been lost on the other connection. */
   private static final long NEWS_MILLIS = 3000;
 
+  /** A node whose site has just been joined to the others again is well within this long. */
+  private static final long RECOVERY_MILLIS = 3000;
+
   interface Events {
     /** A ping that marks its connection as a spare. */
     byte[] ping(Spare from);
@@ -40,6 +43,7 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
   private long pingedAtMillis;
   private long roundTripMillis = GIVE_UP_MILLIS;
   private boolean refused;
+  private boolean ailing;
   private boolean welcomesReturn;
   private int answers;
   private long newsUntilMillis = Long.MIN_VALUE;
@@ -75,6 +79,10 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
 
   int answers() {
     return answers;
+  }
+
+  boolean isAiling() {
+    return ailing;
   }
 
   boolean wasRefused() {
@@ -135,8 +143,8 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
     } else if (frame.hasTakeOver()) {
       events.onTakeOver(this);
     } else if (frame.hasMoveOn()) {
-      lose();
-    } else if (frame.hasBeat() && !pinging) {
+      onMoveOn();
+    } else if (frame.hasBeat() && !pinging && !ailing) {
       onAlive();
     } else if (frame.hasDirectory()) {
       newsUntilMillis = steps.nowMillis() + NEWS_MILLIS;
@@ -158,7 +166,20 @@ final class Spare implements ServerLink.Holder<RelayFrame> {
     }
   }
 
+  /**
+   * The word may have waited for a cut to end, when all would dial at once. So it must be repeated.
+   */
+  private void onMoveOn() {
+    if (pinging) {
+      lose();
+    } else {
+      ailing = true;
+      timer.in(RECOVERY_MILLIS);
+    }
+  }
+
   private void onPong() {
+    ailing = false;
     pinging = false;
     answers++;
     roundTripMillis = Math.min(roundTripMillis, steps.nowMillis() - pingedAtMillis);

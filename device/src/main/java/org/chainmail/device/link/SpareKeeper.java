@@ -116,7 +116,7 @@ final class SpareKeeper implements Spare.Events {
 
   Optional<Spare> ready() {
     return Optional.ofNullable(spare)
-        .filter(it -> it.answers() > 0 && it.overdueMillis() < PROMPT_MILLIS);
+        .filter(it -> it.answers() > 0 && !it.isAiling() && it.overdueMillis() < PROMPT_MILLIS);
   }
 
   /** Pings the spare. If it answers while the device wants another node, it is used. */

@@ -39,6 +39,7 @@ class SpareKeeperTest extends IgnoredEvents {
   private final RelayConnection relay = new RelayConnection(host, steps, nodes(), this);
   private final Map<String, Integer> roundTripByZone = new HashMap<>();
   private final Set<String> silent = new HashSet<>();
+  private final Set<String> ailing = new HashSet<>();
   private final Set<Dialled> idle = new HashSet<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private boolean knowsSpares = true;
@@ -151,6 +152,35 @@ class SpareKeeperTest extends IgnoredEvents {
     assertThat(name(spare())).isEqualTo(home);
     run(2000);
     assertThat(name(serving())).isEqualTo(home);
+  }
+
+  @Test
+  void aWordToMoveOnThatACutHasDelayedCostsNoSpare() {
+    run(60_000);
+    Dialled spare = spare();
+
+    hear(spare, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
+    run(60_000);
+
+    assertThat(host.dialled).hasSize(2);
+    step(() -> serving().events.onClosed("lost", false));
+    assertThat(serving()).isSameAs(spare);
+  }
+
+  @Test
+  void aSpareWhoseNodeStillAilsIsNotUsedAndSoonReplaced() {
+    run(60_000);
+    Dialled spare = spare();
+    ailing.add(name(spare));
+
+    hear(spare, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
+    run(8000);
+    assertThat(spare.closed).isTrue();
+
+    Dialled next = spare();
+    hear(next, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
+    step(() -> serving().events.onClosed("lost", false));
+    assertThat(outages).isOne();
   }
 
   @Test
@@ -331,6 +361,9 @@ class SpareKeeperTest extends IgnoredEvents {
         DeviceFrame frame = DeviceFrame.parseFrom(bytes);
         if (!frame.getPing().getSpareFor().isEmpty()) {
           idle.add(socket);
+        }
+        if (ailing.contains(name(socket))) {
+          reply(socket, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
         }
         reply(
             socket,

@@ -14,6 +14,8 @@ _CITING = (
     "had tried to cancel",
     "had given up on",
     "calls the backup to",
+    "offers to take",
+    "gives back",
 )
 REPLY, CORRECTION, ACKNOWLEDGEMENT, CANCELLED, EXPIRED = range(5)
 _MOST_EXTENSIONS = 16

@@ -112,6 +112,8 @@ export const device = {
   absences: (users) => post("absences", { users }),
   /** @param {string} id the same id calls nobody twice @param {string} text @param {Role[]} roles */
   callTeam: (id, text, roles) => post("team-calls", { id, text, roles }),
+  /** @param {boolean} starts or else asks after the last @returns {Promise<PhoneTest>} */
+  testPhone: (starts) => post("test-phone", { starts }),
   /** @returns {Promise<Board[]>} */
   boards: () => get("boards"),
   /** @param {Board} board @param {string} id the same id reaches nobody twice @param {string} text */
@@ -169,6 +171,10 @@ export function conversation(id) {
     withdraw: (message) => post(`${at}/withdraw`, message),
     /** @param {number} index of an urgent message @returns {Promise<Reach[]>} */
     reached: (index) => get(`${at}/reached`, { index }),
+    /** @param {number} index of an alert */
+    take: (index) => post(`${at}/take`, { index }),
+    /** @param {number} index of an alert */
+    giveBack: (index) => post(`${at}/give-back`, { index }),
     /** @param {number} through */
     acknowledgeNotices: (through) => post(`${at}/acknowledge-notices`, { through }),
     /** @param {boolean} muted */

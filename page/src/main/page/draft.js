@@ -21,6 +21,7 @@ const SLOW_MS = 200;
  * @property {string} id That of its send. Each change makes a new one, so the same words go once from any tab.
  * @property {string} text
  * @property {boolean} urgent
+ * @property {AlertTerms} [alert] Counts only while it is urgent.
  * @property {boolean} strict
  * @property {PickedFile[]} files
  * @property {Cited} [cites]
@@ -249,13 +250,14 @@ export class Draft {
 
   /** @param {Writing} writing @param {string} to @param {Seen} seen */
   async #deliver(writing, to, seen) {
-    const { id, text, urgent, strict, cites, files, dropsFile } = writing;
+    const { id, text, urgent, alert, strict, cites, files, dropsFile } = writing;
     try {
       const change = await api.conversation(to).send({
         id,
         draft: this.key,
         text: withoutBlankEnds(text),
         urgent,
+        alert,
         strict,
         files,
         mentions: mentionedIn(writing),

@@ -30,8 +30,11 @@ export const takesNoAnswer = ({ hindrance }) => hindrance === "closed" || hindra
 /** My urgent messages that have gone unanswered for too long, or cannot be answered. @param {Summary} summary */
 export const overdue = (summary) =>
   summary.unanswered.filter(
-    (message) => takesNoAnswer(summary) || now() - message.at > SILENCE_MS || wakesNobody(message),
+    (message) => takesNoAnswer(summary) || now() > (message.phoneAt ?? message.at + SILENCE_MS) || wakesNobody(message),
   );
+
+/** An alert is for those on duty. If nobody is, the authority's push still wakes me. @param {Summary} summary */
+const callsOnMe = ({ toAcknowledge }) => toAcknowledge.filter(({ toTake }) => !(toTake && state.offDuty));
 
 /**
  * My own acknowledgement ends the warning on all my devices, and counts as nobody's answer.
@@ -89,7 +92,7 @@ function soundUrgently(repeats) {
 function keepSounding() {
   const { at, repeats } = urgentSound;
   const isOwed = [...state.conversations.values()].some(
-    (summary) => summary.toAcknowledge.length > 0 && !takesNoAnswer(summary),
+    (summary) => callsOnMe(summary).length > 0 && !takesNoAnswer(summary),
   );
   const gap = repeats < QUICK_REPEATS ? REPEAT_MS : THEN_SLOWER_BY * REPEAT_MS;
   if (isOwed && state.link === "up" && performance.now() - at >= gap) soundUrgently(repeats + 1);
@@ -98,7 +101,7 @@ function keepSounding() {
 /** @param {Summary} summary @param {Summary | undefined} before */
 export function alertAbout(summary, before) {
   const { last } = summary;
-  const urgent = summary.toAcknowledge.findLast(
+  const urgent = callsOnMe(summary).findLast(
     ({ index }) => !before?.toAcknowledge.some((old) => old.index === index),
   );
   if (urgent) soundUrgently(0);
@@ -180,14 +183,17 @@ export function alertAboutSilence() {
   keepSounding();
   for (const summary of state.conversations.values()) {
     for (const message of overdue(summary)) {
-      const key = keyOf(summary, message);
-      if (!warned.has(key))
-        notify(
-          summary,
-          "Your urgent message still waits to be acknowledged",
-          `silence ${message.index}`,
-        );
+      const isAlert = message.phoneAt !== undefined;
+      // An alert that is given back runs out again.
+      const key = `${keyOf(summary, message)} ${message.phoneAt}`;
+      if (warned.has(key)) continue;
       warned.add(key);
+      if (isAlert) void sound("urgent");
+      notify(
+        summary,
+        isAlert ? "Nobody has taken your alert, so phone" : "Your urgent message still waits to be acknowledged",
+        `silence ${message.index}`,
+      );
     }
   }
 }

@@ -24,7 +24,7 @@ export const stageOf = (reach, { user }) => reach.find(({ person }) => person.us
 export const wakesNobody = ({ conversation, index, acknowledged, outstanding }) =>
   acknowledged === 0 &&
   outstanding.length > 0 &&
-  outstanding.every((person) => stageOf(reachOf(conversation, index), person)?.stage === "not-woken");
+  outstanding.every((person) => ["not-woken", "off-duty"].includes(stageOf(reachOf(conversation, index), person)?.stage ?? ""));
 
 /** @param {string} conversation @param {number} index */
 export async function lookAtReach(conversation, index) {

@@ -100,3 +100,4 @@ export const isMe = (person) => person.user === state.me.user;
 
 /** Mutes, mentions, time off duty, withdrawals and patients' tags all need this. */
 export const isAtLevelTwo = () => state.level >= 2;
+export const isAtLevelFour = () => state.level >= 4;

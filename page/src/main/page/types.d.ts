@@ -96,7 +96,44 @@ interface Seen {
   earlier?: { conversation: string; saw: Span[] }[];
 }
 
+interface Owed extends Excerpt {
+  /** It is an alert, which anyone may take. */
+  toTake: boolean;
+}
+
+/** For how long an alert waits for a taker, and the name of the role that it then calls too. */
+interface AlertTerms {
+  seconds: number;
+  role?: string;
+}
+
+/** AlertState.java explains these. */
+interface AlertState extends AlertTerms {
+  stage: "calling" | "passed-on" | "phone" | "taken" | "undecided" | "called-off" | "replaced";
+  taker?: Person;
+  /** Whether the taker answered for its role. */
+  onCall: boolean;
+  takenAt: number;
+  mayGiveBack: boolean;
+  givenBackBy?: Person;
+  passedOn: boolean;
+  roleFailed: boolean;
+  passOnAt: number;
+  phoneAt: number;
+  /** They took an earlier version, and must answer this one whoever takes it. */
+  bound: Person[];
+}
+
+interface PhoneTest {
+  words: string;
+  over: boolean;
+  passed: boolean;
+  includesThisDevice: boolean;
+}
+
 interface Unanswered extends Excerpt {
+  /** For an alert that nobody has taken: when I must phone. */
+  phoneAt?: number;
   acknowledged: number;
   outstanding: Person[];
 }
@@ -120,7 +157,7 @@ interface Summary {
   activeAt: number;
   last?: Excerpt;
   /** Others' urgent messages that I have not acknowledged. */
-  toAcknowledge: Excerpt[];
+  toAcknowledge: Owed[];
   /** My urgent messages that somebody has yet to acknowledge. */
   unanswered: Unanswered[];
   pending: number;
@@ -187,7 +224,7 @@ interface Absence {
 /** How far an urgent message has got with one person. */
 interface Reach {
   person: Person;
-  stage: "not-woken" | "calling" | "device" | "read" | "acknowledged";
+  stage: "not-woken" | "off-duty" | "calling" | "device" | "read" | "acknowledged";
   words: string;
 }
 
@@ -250,6 +287,7 @@ interface Outgoing {
 
 /** The rest of an Outgoing, with the place of the message that it cites. */
 interface Unsent {
+  alert?: AlertTerms;
   strict: boolean;
   mentions: Person[];
   conversation?: string;
@@ -359,6 +397,7 @@ interface Row {
   disowned: boolean;
   /** Whether its file is also that of its current version. */
   fileStands: boolean;
+  alert?: AlertState;
   /** Whether I have yet to acknowledge it. */
   owed: boolean;
   /** When it reached this device, if its sender's clock disagrees with that. */
@@ -420,6 +459,7 @@ interface NewMessage extends Seen {
   id?: string;
   text: string;
   urgent?: boolean;
+  alert?: AlertTerms;
   strict?: boolean;
   mentions?: Person[];
   patient?: Patient;

@@ -42,7 +42,7 @@ export function messageInfo(open, index) {
           <dd class="code">${row.hash}</dd>
         </dl>
         ${section(
-          "Yet to acknowledge it",
+          row.alert ? "Yet to answer it" : "Yet to acknowledge it",
           row.outstanding.map((person) => personLine(person, stageTag(reachOf(open.id, index), person))),
         )}
         ${section(
@@ -53,7 +53,7 @@ export function messageInfo(open, index) {
           "Removed without acknowledging it",
           row.removed.map((person) => personLine(person)),
         )}
-        ${section("Acknowledged by", signed)}
+        ${section(row.alert ? "Answered by" : "Acknowledged by", signed)}
         ${section(
           "Read by",
           readers.map((person) => personLine(person)),

@@ -11,6 +11,7 @@ import {
   proofForm,
   replaceExposedKey,
 } from "./spare-keys.js";
+import { testPhone } from "./test-phone.js";
 
 /** @param {OwnDevices} own @param {OwnDevice} chosen */
 const needsNoProof = ({ devices }, chosen) =>
@@ -37,6 +38,7 @@ export function showDevices(invitation) {
       <ul class="people">
         ${personLine(state.me)}
       </ul>
+      <div class="stack"><button class="button" @click=${testPhone}>Test my phone</button></div>
       <h3>Devices that can read your messages</h3>
       <ul class="people">
         ${own?.devices.map((each) => deviceLine(each, choose))}

@@ -70,7 +70,7 @@ function urgent(summaries) {
   const cutOff = owed.filter(({ summary }) => takesNoAnswer(summary));
   const toPhone = new Map(cutOff.map(({ message: { sender } }) => [sender.user, sender]));
   const advice = [
-    cutOff.length < owed.length && `Please acknowledge${owed.length > 1 ? " each" : ""}.`,
+    cutOff.length < owed.length && asked(owed.map(({ message }) => message)),
     cutOff.length > 0 && `Please phone ${names([...toPhone.values()])}, whom no acknowledgement can reach now.`,
   ]
     .filter(Boolean)
@@ -82,6 +82,12 @@ function urgent(summaries) {
   return banner("urgent", "urgent", words, () => go(oldest.summary.id, oldest.message.index));
 }
 
+/** @param {Owed[]} owed */
+function asked(owed) {
+  if (owed.every(({ toTake }) => toTake)) return `Nobody has taken ${owed.length > 1 ? "them" : "it"} yet.`;
+  return `Please ${owed.some(({ toTake }) => toTake) ? "answer" : "acknowledge"}${owed.length > 1 ? " each" : ""}.`;
+}
+
 /** @param {{ summary: Summary, message: Unanswered }} late @param {string} more */
 function silence({ summary, message }, more) {
   const { acknowledged, outstanding } = message;
@@ -89,9 +95,10 @@ function silence({ summary, message }, more) {
     acknowledged === 0
       ? "Nobody has"
       : `Only ${acknowledged} of ${acknowledged + outstanding.length}`;
-  const words = html`<b>${who} acknowledged</b> your urgent message of ${moment(message.at)} to
+  const isAlert = message.phoneAt !== undefined;
+  const words = html`<b>${isAlert ? "Nobody has taken" : `${who} acknowledged`}</b> your urgent message of ${moment(message.at)} to
     <bdi>${summary.name}</bdi>${aboutIts(message)}${more}.
-    ${takesNoAnswer(summary) ? "No acknowledgement can reach you there now." : nothing} Phone or page ${names(outstanding) || "them"}.
+    ${takesNoAnswer(summary) ? "No acknowledgement can reach you there now." : nothing} Phone or page ${isAlert ? "someone now" : names(outstanding) || "them"}.
     <button class="link" @click=${() => settleByPhone(summary, message)}>
       I have reached them
     </button>`;

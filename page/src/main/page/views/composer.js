@@ -1,6 +1,7 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 /** @import { Cited, Draft } from "../draft.js" */
 /** @import { IconName } from "../parts.js" */
+import { alertLine } from "../dialogs/alert-terms.js";
 import { choosePatient } from "../dialogs/patient.js";
 import { inheritedFile, isBlank, mentionedIn } from "../draft.js";
 import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
@@ -100,7 +101,7 @@ export function composer(open) {
           ({ key }) => key,
           (file) => attached(file, () => draft.detach(file)),
         )}
-        ${mentionsLine(draft)} ${mentionList(open)}
+        ${alertLine(open)} ${mentionsLine(draft)} ${mentionList(open)}
       </div>
       ${textBox(draft, onKey)}
       <div class="tools">

@@ -10,6 +10,7 @@ import { go } from "../navigation.js";
 import { upToDate } from "../quotes.js";
 import { attempt, isAtLevelTwo, isMe, state } from "../state.js";
 import { counted, moment, nameOf, names, time } from "../words.js";
+import { alertButton, alertStanding } from "./alert.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "../parts.js";
 import { otherFiles } from "./patient-line.js";
@@ -77,14 +78,14 @@ export const words = (text) => (text ? html`<p class="text">${linked(text)}</p>`
 /** @param {Row} row @param {string} kind */
 const has = (row, kind) => row.cautions.some((caution) => caution.kind === kind);
 
-export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} Urgent</p>`;
+export const urgentLabel = (words = "Urgent") => html`<p class="label urgent">${icon("urgent")} ${words}</p>`;
 
 /** @param {Part} open @param {Row} row */
 function contents(open, row) {
   const { current } = row;
   if (row.withdrawn) return withdrawn(row);
   return html`
-    ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
+    ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel(row.alert && "Urgent alert") : nothing}
     ${mentions(row)} ${row.otherReports.map(otherReport)}
     ${row.patient ? patientTag(row.patient) : nothing}
     ${row.answers ? citation(open, row.answers) : nothing}
@@ -175,9 +176,12 @@ function crossed(sender, { count, atLeast, latest }, { crossedAlike }) {
 
 /** @param {Part} open @param {Row} row @param {Look} look */
 function acknowledgements(open, row, { acknowledging, reach }) {
-  const canSign = open.canWrite && row.owed;
+  const { alert } = row;
+  const canSign = open.canWrite && (alert ? alert.bound.some(isMe) : row.owed);
   return html`
     <div class="acknowledgements">
+      ${alert ? alertStanding(row, alert, stages(row.outstanding, reach)) : nothing}
+      ${alert ? alertButton(open, row, alert, acknowledging) : nothing}
       ${
         canSign
           ? html`<button
@@ -190,7 +194,7 @@ function acknowledgements(open, row, { acknowledging, reach }) {
             </button>`
           : nothing
       }
-      ${tally(row, reach)}
+      ${alert ? nothing : tally(row, reach)}
     </div>
   `;
 }

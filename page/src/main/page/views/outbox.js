@@ -44,6 +44,12 @@ export function outbox(open) {
 const choice = (label, action) =>
   html`<button class="link" @click=${() => attempt(async () => action())}>${label}</button>`;
 
+/** @type {Map<string | undefined, string>} */
+const ANSWERS = new Map([
+  ["taken", "Offering to take"],
+  ["given-back", "Giving back"],
+]);
+
 /** @param {string} look @param {{ text: string, urgent?: boolean, patient?: Patient, file?: FileLabel, acknowledges?: number, cites?: string }} send @param {unknown} status */
 const unsaved = (look, { text, urgent, patient, file, acknowledges, cites }, status) => html`
   <article class="message mine unsaved ${look}">
@@ -53,7 +59,7 @@ const unsaved = (look, { text, urgent, patient, file, acknowledges, cites }, sta
         ${cites === "correction" ? html`<p class="label correction">Correction</p>` : nothing}
         ${patient ? patientTag(patient) : nothing}
         ${file ? html`<p class="file">${icon("file")}${fileLabel(file)}</p>` : nothing}
-        ${words(acknowledges === undefined ? text : `Acknowledgement of #${acknowledges}`)}
+        ${words(acknowledges === undefined ? text : `${ANSWERS.get(cites) ?? "Acknowledgement of"} #${acknowledges}`)}
         <footer>${status}</footer>
       </div>
     </div>
@@ -158,11 +164,11 @@ function refused(open, send) {
 
 /** @param {OpenConversation} open @param {Outgoing} send */
 async function edit(open, { id, text, urgent, patient, cites, file, awaitsFile }) {
-  const { strict, mentions, conversation = "", index = 0 } = await open.api.unsent(id);
+  const { strict, mentions, alert, conversation = "", index = 0 } = await open.api.unsent(id);
   const answered = cites === "reply" ? await api.conversation(conversation).excerpt(index) : undefined;
   const draft = new Draft(open.id);
   const dropsFile = !file || awaitsFile;
-  draft.change({ text, urgent, strict, patient, mentions, dropsFile, cites: answered && { ...answered, kind: "reply" } });
+  draft.change({ text, urgent, alert: cites === "correction" ? undefined : alert, strict, patient, mentions, dropsFile, cites: answered && { ...answered, kind: "reply" } });
   await open.composer.edit(draft, cites === "correction" ? { conversation, index } : undefined);
   if (file && !awaitsFile && JSON.stringify(inheritedFile(draft.writing)) !== JSON.stringify(file)) {
     draft.change({ dropsFile: true });

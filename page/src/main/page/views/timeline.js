@@ -4,6 +4,7 @@ import { guard, html, nothing, ref, repeat } from "../lit.js";
 import { reachOf } from "../reach.js";
 import { attempt, isMe, state } from "../state.js";
 import { calendar, day, sameDay } from "../words.js";
+import { isOverdue } from "./alert.js";
 import { message } from "./message.js";
 import { icon } from "../parts.js";
 
@@ -88,6 +89,7 @@ function entries(open, newAfter) {
         continues: !newDay && row !== firstNew && continuesRun(previous, row),
         crossedAlike: continuesRun(previous, row) && crossing(previous) === crossing(row),
         acknowledging: acknowledging.includes(row.index),
+        overdue: isOverdue(row),
         reach: reachOf(open.id, row.index),
         download: open.downloads.of(row.index),
       };

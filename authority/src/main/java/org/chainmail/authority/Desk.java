@@ -111,7 +111,7 @@ final class Desk {
     if (PagerDesk.serves(request, peer)) {
       return request.hasMute() || request.hasGoOffDuty()
           ? changeAttention(request, peer)
-          : devices.pager.answer(request, peer.subject());
+          : devices.pager.answer(request, peer);
     }
     if (DeviceDesk.serves(request, peer)) {
       return request.hasPushSubscription()
@@ -236,6 +236,8 @@ final class Desk {
           OWN_SUMMONSES,
           DUTIES_OF,
           TIMETABLES,
+          TEST_CALL,
+          UNWAKEABLE,
           KIND_NOT_SET ->
           throw new AuthorityRefusal("this release takes no such request from " + peer);
     };
@@ -255,7 +257,7 @@ final class Desk {
     own.lock();
     try {
       turns.take(request, device);
-      return devices.pager.answer(request, device.subject());
+      return devices.pager.answer(request, device);
     } finally {
       own.unlock();
     }

@@ -74,15 +74,17 @@ final class PagerDesk implements AutoCloseable {
 
   static boolean serves(AuthorityRequest request, Certificate peer) {
     return switch (request.getKindCase()) {
-      case MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES, DUTIES_OF -> peer.role() == Role.DEVICE;
+      case MUTE, GO_OFF_DUTY, SUMMONS_OF, OWN_SUMMONSES, DUTIES_OF, TEST_CALL ->
+          peer.role() == Role.DEVICE;
       case ATTENTION_AFTER -> peer.role() == Role.RELAY;
       case ATTENTION_BACK -> peer.role() == Role.RELAY || peer.role() == Role.DEVICE;
-      case TIMETABLES -> peer.role() == Role.OPERATOR;
+      case TIMETABLES, UNWAKEABLE -> peer.role() == Role.OPERATOR;
       default -> false;
     };
   }
 
-  AuthorityReply.Builder answer(AuthorityRequest request, UserId asker) throws IOException {
+  AuthorityReply.Builder answer(AuthorityRequest request, Certificate peer) throws IOException {
+    UserId asker = peer.subject();
     AuthorityReply.Builder reply = AuthorityReply.newBuilder();
     return switch (request.getKindCase()) {
       case MUTE -> reply.setAttention(attention.mute(asker, request.getMute()));
@@ -98,6 +100,8 @@ final class PagerDesk implements AutoCloseable {
       case OWN_SUMMONSES -> reply.setSummonses(waker.summoner().calling(asker));
       case DUTIES_OF ->
           reply.setDecreed(authority.directory().decrees().dutiesOf(request.getDutiesOf()));
+      case TEST_CALL -> reply.setTestCall(waker.testCalls().answer(peer, request.getTestCall()));
+      case UNWAKEABLE -> reply.setUnwakeable(waker.unwakeable());
       case TIMETABLES -> reply.setTimetables(timekeeper.cover(authority.nowMillis()));
       default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
     };

@@ -60,6 +60,7 @@ record Powers(DirectoryState directory) {
               CERTIFICATES_OF,
               DECREES,
               TIMETABLES,
+              UNWAKEABLE,
               HANDOVERS,
               LEVELS,
               SITE,

@@ -25,9 +25,11 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.GoOffDuty;
+import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
+import org.chainmail.wire.authority.TestCall;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.transport.Transport;
 import org.junit.jupiter.api.AfterEach;
@@ -212,6 +214,44 @@ class PagingTest {
     }
 
     assertThat(report(alice).getUnwokenList()).containsExactly("bob", "bob2");
+  }
+
+  @Test
+  void aTestCallRingsItsUsersOwnPhonesAndOperatorsSeeWhoCannotBeWoken() throws Exception {
+    Signer bob = subscribed("bob");
+    Signer dan = subscribed("dan");
+    subscribed("cleo");
+    hospital.invite("eve");
+    hospital
+        .operator()
+        .listRoles(
+            List.of(
+                ListRole.newBuilder()
+                    .setName("Airway")
+                    .addAllPeople(List.of("alice", "bob", "cleo", "dan", "eve"))
+                    .build()));
+    assertThat(testCall(bob, false).getLost()).isTrue();
+    assertThat(testCall(alice, true).getPhones()).isZero();
+
+    assertThat(List.of(testCall(bob, true), testCall(dan, true)))
+        .allMatch(
+            it -> it.getPhones() == 1 && it.getAsker() && it.getTaken() + it.getFailed() == 0);
+
+    await().atMost(60, SECONDS).until(() -> testCall(bob, false).getTaken() == 1);
+    await().atMost(60, SECONDS).until(() -> testCall(dan, false).getFailed() == 1);
+    assertThat(pushes).containsExactlyInAnyOrder("/bob", "/dan");
+    await()
+        .atMost(60, SECONDS)
+        .untilAsserted(
+            () ->
+                assertThat(hospital.operator().unwakeable())
+                    .map(it -> it.getUser() + " " + it.getWhy())
+                    .containsExactly(
+                        "alice not_subscribed", "dan not_subscribed", "eve no_device"));
+  }
+
+  private TestCall testCall(Signer device, boolean starts) throws IOException {
+    return hospital.ask(device, AuthorityRequest.newBuilder().setTestCall(starts)).getTestCall();
   }
 
   @Test

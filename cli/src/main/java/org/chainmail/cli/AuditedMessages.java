@@ -175,6 +175,7 @@ final class AuditedMessages {
     later.flatMap(Extent.Correction::part).ifPresent(part -> fields.put("corrected_in", part));
     List<Caution> cautions = new ArrayList<>(Caution.allOf(message, annotations));
     cautions.remove(Caution.Plain.MAY_BE_CORRECTED);
+    cautions.removeIf(Caution.OfAlert.class::isInstance); // Each take has a line of its own.
     if (isUnsure) {
       cautions.add(Caution.Plain.MAY_BE_CORRECTED);
     }

@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
       ServiceCommand.class,
       ListCommand.class,
       RoleCommand.class,
+      UnwakeableCommand.class,
       KeeperCommand.class,
       RootCommand.class,
       ReplaceKeyCommand.class,

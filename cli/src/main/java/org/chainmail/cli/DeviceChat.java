@@ -20,6 +20,8 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Alert;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OtherReport;
@@ -32,12 +34,13 @@ import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.connectors.operations.Successors;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 
 /**
  * Gives the HL7 listener a device's conversations and notes. No call waits for longer than the
  * patience.
  */
-record DeviceChat(Device device, Duration patience) implements Chat {
+record DeviceChat(Device device, Duration patience, Optional<Alert> alert) implements Chat {
   /** A result is still wanted after an outage. */
   private static final SendOptions OPTIONS =
       SendOptions.DEFAULT.asFeed().withExpiry(Duration.ofHours(12));
@@ -159,6 +162,12 @@ record DeviceChat(Device device, Duration patience) implements Chat {
     return postOf(standingFor(messageAt(own, _ -> true)));
   }
 
+  @Override
+  public Optional<UserId> takerOf(Post post) throws Rejection, InterruptedException {
+    Message message = messageAt(post.at().place(), post.at().hash()::equals);
+    return await(device.alerts().stateOf(message)).flatMap(AlertState::taker);
+  }
+
   private static Optional<Post> postOf(Message own) {
     return own.content()
         .filter(it -> !it.isWithdrawn() && !it.isRemark())
@@ -180,8 +189,12 @@ record DeviceChat(Device device, Duration patience) implements Chat {
 
   private void send(Content content, Conversation to, SendId send)
       throws Rejection, InterruptedException {
-    if (outcomeOf(send).orElse(null) instanceof Outcome.Saved) {
-      return;
+    // A repeat is not sent, since it could name other takers than the first did.
+    if (outcomeOf(send).isPresent()) {
+      if (fateOf(send) instanceof Fate.Saved) {
+        return;
+      }
+      throw Rejection.noReceiptYet();
     }
     switch (content.sendTo(to, OPTIONS.withId(send)).await(patience)) {
       case Outcome.Saved _ -> {}

@@ -9,13 +9,17 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Device;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.connectors.hl7.ForgottenPosts;
 import org.chainmail.connectors.hl7.Hl7Message;
 import org.chainmail.connectors.hl7.MllpServer;
 import org.chainmail.connectors.hl7.Rejection;
 import org.chainmail.connectors.hl7.ResultPoster;
+import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.Level;
@@ -48,6 +52,24 @@ final class Hl7Command extends DeviceAction {
       paramLabel = "FILE",
       description = "TOML: under [wards], lines such as 7N = \"Ward 7\". The ward is PV1-3.")
   @Nullable Path routesFile;
+
+  @Option(
+      names = "--then",
+      paramLabel = "ROLE",
+      description =
+          "The on-call role that is called too if nobody takes a critical result in time.")
+  @Nullable String role;
+
+  @Option(
+      names = "--after",
+      paramLabel = "SECONDS",
+      description = "How long the ward has to take one, and then the role. Default: 300.")
+  @Nullable Duration after;
+
+  @Option(
+      names = "--everyone",
+      description = "Have every member acknowledge a critical result, in place of one taking it.")
+  boolean everyone;
 
   @Option(
       names = "--encoding",
@@ -87,6 +109,9 @@ final class Hl7Command extends DeviceAction {
       throw misuse(
           "TLS needs --tls-certificate, --tls-key and --tls-senders, so that not just anyone can post a result.");
     }
+    if (everyone && (role != null || after != null)) {
+      throw misuse("--then and --after are for alerts, so they do not go with --everyone.");
+    }
     if (shared != null) {
       throw misuse("A shared PC would forget which results it has posted.");
     }
@@ -102,7 +127,12 @@ final class Hl7Command extends DeviceAction {
                 : QueuedLog.noticeOf(bytes));
     requireReadersOfMarks(device);
     Optional<Tls> tls = tls();
-    DeviceChat chat = new DeviceChat(device, patience);
+    DeviceChat chat =
+        new DeviceChat(
+            device,
+            patience,
+            everyone ? Optional.empty() : Optional.of(Alerting.terms(after, role)));
+    requireRole(device);
     WardRoutes routes =
         new WardRoutes(this, chat, Optional.ofNullable(routesFile), Optional.ofNullable(to));
     routes.check();
@@ -116,6 +146,7 @@ final class Hl7Command extends DeviceAction {
           "Taking results at %s."
               .formatted(HostAndPort.fromParts(at.getHostString(), at.getPort())),
           new JsonObject().put("event", "listening").put("port", at.getPort()));
+      var _ = device.alerts().follow(this::report);
       while (lastingTrouble().isEmpty()) {
         Thread.sleep(TROUBLE_INTERVAL);
       }
@@ -138,6 +169,27 @@ final class Hl7Command extends DeviceAction {
           Keep the listener of 0.6.0 until the rise. Then stop it, run 'chainmail cluster level 4', and start this one. \
           The laboratory queues its results meanwhile.\
           """);
+    }
+  }
+
+  private void report(Message alert, AlertState state) {
+    print(
+        "Alert #%d in %s: %s".formatted(alert.index(), alert.conversation(), state.describe()),
+        Alerting.json(alert, state, user()).put("event", "alert"));
+  }
+
+  /** An outage does not keep the listener from starting. */
+  private void requireRole(Device device) throws InterruptedException, ExecutionException {
+    if (role != null) {
+      CompletableFuture<Boolean> exists =
+          device
+              .onCall()
+              .named(role)
+              .thenApply(it -> it.filter(duty -> !duty.hasEnded()).isPresent())
+              .exceptionally(_ -> true);
+      if (finishes(exists, patience) && !exists.get()) {
+        throw new CommandFailure("There is no on-call role '%s'.".formatted(role));
+      }
     }
   }
 

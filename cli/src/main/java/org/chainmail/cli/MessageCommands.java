@@ -9,6 +9,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Content;
 import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.connectors.operations.Exit;
@@ -64,6 +65,9 @@ final class MessageCommands {
       Send send = Messages.acknowledge(device, conversation, urgent);
       int status = report(send, send.await(patience));
       Messages.cautionsAbout(this, device, urgent).forEach(this::tell);
+      if (device.alerts().stateOf(urgent).get().filter(AlertState::isOpen).isPresent()) {
+        tell("You have NOT taken this alert, and it still calls the others. See 'chainmail take'.");
+      }
       return conclude(conversation, status);
     }
   }

@@ -49,6 +49,7 @@ final class PipeCommand extends DeviceAction {
   int run(Device device) throws Exception {
     Answers answers = new Answers(this, device, this::write);
     device.listen(answers);
+    var _ = device.alerts().follow(answers::onAlert);
     device.resume();
     Operations operations = new Operations(this, device, answers);
     CompletableFuture<Boolean> served = new CompletableFuture<>();

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -11,6 +12,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
@@ -26,11 +28,13 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
       ConversationReading.Overview overview = reading.overview(summary);
       summary.restoreCaution().filter(_ -> summary.successor().isEmpty()).ifPresent(action::tell);
       List<Message> owed = overview.annotations().owedBy(device.user());
-      if (!owed.isEmpty()) {
-        action.tell(
-            "URGENT, and not acknowledged by you: %s. See 'chainmail acknowledge'."
-                .formatted(Spans.ofEach(owed)));
-      }
+      Predicate<Message> isUntaken =
+          it -> overview.annotations().alertOf(it).filter(AlertState::isOpen).isPresent();
+      tellOf(
+          owed,
+          isUntaken.negate(),
+          "URGENT, and not acknowledged by you: %s. See 'chainmail acknowledge'.");
+      tellOf(owed, isUntaken, "ALERT, and taken by nobody: %s. See 'chainmail take'.");
       if (overview.unread().unchecked() > 0) {
         action.tell(
             "%,d older entries were not checked for urgent messages."
@@ -41,11 +45,17 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
           && owed.size() + awaited.size() > 0) {
         action.tell("No acknowledgement gets through while this conversation is closed, so phone.");
       }
-      if (!awaited.isEmpty()) {
-        action.tell("Not everyone has acknowledged your urgent " + Spans.ofEach(awaited) + ".");
-      }
+      tellOf(awaited, isUntaken.negate(), "Not everyone has acknowledged your urgent %s.");
+      tellOf(awaited, isUntaken, "Nobody has taken your alert %s.");
     }
     tellAuthor();
+  }
+
+  private void tellOf(List<Message> calls, Predicate<Message> which, String pattern) {
+    List<Message> chosen = calls.stream().filter(which).toList();
+    if (!chosen.isEmpty()) {
+      action.tell(pattern.replace("%s", Spans.ofEach(chosen).toString()));
+    }
   }
 
   /**

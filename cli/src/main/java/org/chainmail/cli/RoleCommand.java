@@ -222,7 +222,7 @@ final class RoleCommand extends AuthorityAction {
             .build());
   }
 
-  private static List<Duty> dutiesIn(Decreed decreed) {
+  static List<Duty> dutiesIn(Decreed decreed) {
     Map<UserId, Handover> newest = new HashMap<>();
     for (ByteString encoded : decreed.getHandoversList()) {
       Handover handover = Handover.decode(encoded.toByteArray());

@@ -27,6 +27,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Sight;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.operations.Given;
@@ -45,7 +46,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "send", description = "Send a message, and say whether it is saved.")
-final class SendCommand extends DeviceAction {
+class SendCommand extends DeviceAction {
   /** Lines in flight at once. Several runs' worth, so that the next run is always ready. */
   private static final int WINDOW = 1024;
 
@@ -157,9 +158,7 @@ final class SendCommand extends DeviceAction {
     int status;
     if (lines == null) {
       Optional<Path> path = Optional.ofNullable(file);
-      Deed say =
-          Messages.say(
-              Content.of(text).mentioning(mentions), about.patient(), urgent, reply, correct, path);
+      Deed say = Messages.say(words(), about.patient(), urgent, reply, correct, path);
       Request request = Messages.request(partCited(device, named), say, options, conversation);
       FileSource source =
           path.map(it -> requests.fileAt(it, CompletableFuture.completedFuture(null)))
@@ -190,6 +189,15 @@ final class SendCommand extends DeviceAction {
       }
     }
     return conclude(conversation, status);
+  }
+
+  Content words() {
+    return Content.of(text).mentioning(mentions);
+  }
+
+  /** Where the last message was saved, if any was. */
+  final Optional<Place> saved() {
+    return Optional.ofNullable(lastSavedIn).map(part -> new Place(part, lastSaved));
   }
 
   /** The one in which the index of a reply or a correction counts. */

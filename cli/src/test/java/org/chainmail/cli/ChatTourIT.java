@@ -34,18 +34,23 @@ class ChatTourIT {
   void everyOptionAndEveryExampleIsRun() throws IOException {
     tour.ward.up("--nodes=1");
     tour.run("enroll ada --home ada --dir cluster");
-    tour.ward.enroll("ben", "cleo", "records", "rob", "rita", "sam", "nina", "dana", "lab");
+    tour.ward.enroll(
+        "ben", "cleo", "records", "rob", "rita", "sam", "nina", "dana", "lab", "tom", "una");
     tour.together(
         () -> tour.run("authority keeper records"),
         () -> tour.run("authority role Cardiology --people rob,rita"));
     tour.together(
         this::runAWard,
         this::answerForARole,
+        this::takeAnAlert,
         this::postNotices,
         this::lookAfterDevices,
         this::serve);
     tour.leaveTo(SignInIT.class, "enroll --sign-in PAGE", "read W --shared PAGE");
-    tour.leaveTo(Hl7IT.class, "hl7 --port 0 --tls-certificate F --tls-key F --tls-senders F");
+    tour.leaveTo(
+        Hl7IT.class,
+        "hl7 --port 0 --tls-certificate F --tls-key F --tls-senders F",
+        "hl7 --port 0 --everyone");
 
     assertThat(tour.leftOut()).as("run by nothing").isEmpty();
   }
@@ -93,6 +98,19 @@ class ChatTourIT {
         "teamcall \"Arrest in bed 4\" Cardiology --watch 1 --id 2123456789abcdef0123456789abcdef --home sam");
     tour.run("duty --off-until 08:00 --cover rita --home rob", "rita");
     tour.run("duty --on --home rob");
+  }
+
+  private void takeAnAlert() {
+    String bay = tour.run("new Bay --with una --home tom");
+    Typed alert =
+        tour.until(
+            "NOT TAKEN", "alert Bay help --then Cardiology --after 600 --watch 900 --home tom");
+    String it = bay + " " + alert.out().replaceFirst("(?s).*#(\\d+): NOT TAKEN.*", "$1");
+    tour.run("take " + it + " --home una", "It is yours");
+    tour.check(alert, Exit.DONE, "taken by una");
+    tour.run("give-back " + it + " --home una", "given back by una");
+    tour.run("call-off " + it + " --home tom", "ended the call");
+    tour.exits(Exit.PENDING, "test-phone --home una", "No phone would ring");
   }
 
   private void postNotices() throws IOException {
@@ -182,7 +200,7 @@ class ChatTourIT {
     tour.write("wards.toml", "[wards]", "7N = \"Results\"");
     tour.until(
             "port",
-            "hl7 --port 0 --routes wards.toml --to Cardiology --encoding ISO-8859-1 --json --home lab")
+            "hl7 --port 0 --routes wards.toml --to Cardiology --then Cardiology --after 120 --encoding ISO-8859-1 --json --home lab")
         .kill();
     tour.check(
         tour.start("pipe --home lab").input(List.of("{\"op\":\"list\"}")), Exit.DONE, "Results");

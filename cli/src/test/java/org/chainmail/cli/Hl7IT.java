@@ -81,6 +81,31 @@ class Hl7IT extends SharedWard {
   }
 
   @Test
+  void aCriticalResultIsTakenThroughAPipeAndItsTakerMustAnswerItsCorrection() {
+    listen("--to", chat);
+    send(result("1", "7N", POTASSIUM));
+    String take = "{\"op\":\"take\",\"conversation\":\"%s\",\"index\":1}".formatted(chat);
+
+    assertThat(
+            ward.as("alice", "pipe").input(List.of(take)).succeeds().line().get("mine").asBoolean())
+        .isTrue();
+
+    await()
+        .atMost(Typed.PATIENCE)
+        .until(() -> listener.command.out().contains("\"taken_by\":\"alice\""));
+    send(result("2", "7N", CORRECTION));
+    assertThat(ward.as("alice", "read", chat).succeeds().out())
+        .containsSubsequence(
+            "taken by alice", "NOT TAKEN yet; not acknowledged by alice, who took it before");
+    listener.close();
+    listen("--to", chat, "--everyone");
+    send(result("3", "7N", POTASSIUM));
+    JsonNode last = ward.read("alice", chat).getLast();
+    assertThat(last.get("urgent").asBoolean()).isTrue();
+    assertThat(last.has("alert")).isFalse();
+  }
+
+  @Test
   void eachReportOfAnOrderIsMarkedWithAllTheOthers() {
     listen("--to", chat);
     send(result("1", "7N", SODIUM.replace("|F", "|P")));

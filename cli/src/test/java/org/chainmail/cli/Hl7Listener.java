@@ -28,7 +28,7 @@ final class Hl7Listener implements AutoCloseable {
     await()
         .atMost(Typed.PATIENCE)
         .untilAsserted(() -> assertThat(command.lines()).as(command.err()).isNotEmpty());
-    port = command.line().get("port").asInt();
+    port = command.lines().getFirst().get("port").asInt();
   }
 
   String send(String message) {

@@ -96,6 +96,7 @@ class StaffTourIT {
         "2099");
     tour.run("authority role Surgery --people ada,ben --patience 60 --by-hand");
     assertThat(tour.run("authority role", "Surgery")).doesNotContain("2099");
+    tour.exits(Exit.PENDING, "authority unwakeable --all", "Surgery", "ben");
     tour.run("authority role Surgery --end");
     tour.run("authority keeper ben --chats", "ben");
     tour.run("authority keeper --none");

@@ -17,6 +17,7 @@ import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.people.Absence;
 import org.chainmail.client.people.OwnDevice;
+import org.chainmail.client.people.PhoneTest;
 import org.chainmail.client.people.Reached;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.DeviceStore;
@@ -259,6 +260,22 @@ public final class Device implements AutoCloseable {
 
   public OnCall onCall() {
     return new OnCall(this);
+  }
+
+  public Alerts alerts() {
+    return new Alerts(thread);
+  }
+
+  /**
+   * Has the authority ring this user's phones in ten seconds, as for an urgent message. {@link
+   * #phoneTest} then says what came of it.
+   */
+  public CompletableFuture<PhoneTest> testPhone() {
+    return thread.ask((core, result) -> core.reaching().testPhone(/* starts= */ true, result));
+  }
+
+  public CompletableFuture<PhoneTest> phoneTest() {
+    return thread.ask((core, result) -> core.reaching().testPhone(/* starts= */ false, result));
   }
 
   /**

@@ -51,6 +51,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private final Sweep receiptSweep;
   private @Nullable Wakes wakes;
   private @Nullable OpenCalls openCalls;
+  private @Nullable OwnAlerts ownAlerts;
   private @Nullable ArrivalReports arrivals;
   private @Nullable HandBack handBack;
   private @Nullable LostOrders lostOrders;
@@ -97,6 +98,9 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     if (Escalations.areWatched(parts.store)) {
       escalations().review();
     }
+    if (OwnAlerts.areWatched(parts.store)) {
+      ownAlerts().reviewSoon();
+    }
   }
 
   void beforeClosing(Runnable then) {
@@ -121,8 +125,42 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   public void onTold(Item item) {
     parts.attention.onMessage();
     if (OpenCalls.concern(item)) {
-      openCalls().onTold(item);
+      Optional<Message> reopened = alertRemarkedOn(item);
+      openCalls().onTold(item, reopened);
+      if (item instanceof Message message) {
+        onToldOfAlerts(message, reopened);
+      }
     }
+  }
+
+  /** One that was taken is no longer watched, and may be given back. */
+  private Optional<Message> alertRemarkedOn(Item item) {
+    return Item.messagesIn(List.of(item)).stream()
+        .flatMap(it -> it.content().flatMap(Content::cites).stream())
+        .filter(
+            it ->
+                it.kind() == Citation.Kind.GIVEN_BACK
+                    || (it.kind() == Citation.Kind.TAKEN
+                        && item.sender().subject().equals(parts.user())))
+        .findAny()
+        .flatMap(new ConversationHistory(item.conversation(), parts)::find);
+  }
+
+  private void onToldOfAlerts(Message message, Optional<Message> remarkedOn) {
+    Message call = remarkedOn.orElse(message);
+    if (call.author().equals(parts.user())
+        && call.content()
+            .filter(it -> it.alert().isPresent() || it.version().isPresent())
+            .isPresent()) {
+      ownAlerts().watch(call);
+    } else if (ownAlerts != null) {
+      ownAlerts.reviewSoon();
+    }
+  }
+
+  OwnAlerts ownAlerts() {
+    ownAlerts = ownAlerts == null ? new OwnAlerts(parts) : ownAlerts;
+    return ownAlerts;
   }
 
   @Override
@@ -181,7 +219,10 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public void arm(View view, List<Outgoing> urgent, Runnable then) {
     Called called = calledIn(view);
-    wakes().arm(urgent.stream().map(send -> called.armed(send.id())).toList(), then);
+    wakes()
+        .arm(
+            urgent.stream().map(send -> called.armed(send.id(), Wakes.isAlert(send))).toList(),
+            then);
   }
 
   @Override

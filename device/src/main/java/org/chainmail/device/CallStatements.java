@@ -1,9 +1,12 @@
 package org.chainmail.device;
 
 import com.google.common.collect.Lists;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.CallState;
 import org.chainmail.device.sending.Called;
@@ -21,7 +24,9 @@ record CallStatements(DeviceParts parts) {
   Wake of(Message message, Annotations annotations, long ageMillis) {
     CallState call = annotations.callOf(message);
     Wake.Builder statement = ofItsRole(message, annotations);
-    if (call.over() && !mayCallAgain(message, annotations)) {
+    AlertState alert =
+        call.alert().filter(it -> it.stage() != AlertState.Stage.REPLACED).orElse(null);
+    if (alert == null && call.over() && !mayCallAgain(message, annotations)) {
       Wakes.namesOf(message).forEach(name -> statement.addAnswered(Protos.bytes(name)));
       return statement.build();
     }
@@ -29,24 +34,57 @@ record CallStatements(DeviceParts parts) {
         annotations.versionsOfOneCall(message).stream()
             .mapToLong(version -> message.newsSinceMillis() - version.newsSinceMillis())
             .reduce(0, Math::max);
-    return statement
-        .addSummonses(
-            Summons.newBuilder()
-                .setMessage(Protos.bytes(message.hash()))
-                .setConversation(Protos.bytes(message.conversation()))
-                .setIndex(message.index())
-                .setCaller(message.author().name())
-                .setAsOf(position(message.conversation(), newest(message.conversation()).shown()))
-                .setAgeMs(ageMillis)
-                .setEarlierMs(earlierMillis)
-                .setSend(Protos.bytes(Wakes.namesOf(message).getLast()))
-                .setReporter(parts.user().name())
-                .addAllUsers(Lists.transform(call.named(), UserId::name))
-                .setRole(call.role().map(UserId::name).orElse(""))
-                .addAllBound(
-                    call.role().isEmpty() ? List.of() : Lists.transform(call.bound(), UserId::name))
-                .setOverdue(call.escalated()))
-        .build();
+    Summons.Builder summons =
+        Summons.newBuilder()
+            .setMessage(Protos.bytes(message.hash()))
+            .setConversation(Protos.bytes(message.conversation()))
+            .setIndex(message.index())
+            .setCaller(message.author().name())
+            .setAsOf(position(message.conversation(), newest(message.conversation()).shown()))
+            .setAgeMs(ageMillis)
+            .setEarlierMs(earlierMillis)
+            .setSend(Protos.bytes(Wakes.namesOf(message).getLast()))
+            .setReporter(parts.user().name())
+            .addAllUsers(Lists.transform(call.named(), UserId::name))
+            .setRole(call.role().map(UserId::name).orElse(""))
+            .addAllBound(
+                call.role().isEmpty() && alert == null
+                    ? List.of()
+                    : Lists.transform(call.bound(), UserId::name))
+            .setOverdue(call.escalated());
+    if (alert != null) {
+      long waitedMillis = parts.clock.ageMillis(alert.sinceMillis());
+      summons
+          .setAlert(of(alert, call, newest(message.conversation())))
+          .setAgeMs(waitedMillis)
+          .setEarlierMs(Math.max(0, ageMillis - waitedMillis));
+    }
+    return statement.addSummonses(summons).build();
+  }
+
+  /**
+   * One that is taken is still stated, since it can be given back and older statements must lose.
+   */
+  private static Summons.Alert.Builder of(AlertState alert, CallState call, Summary ward) {
+    Summons.Alert.Builder stated = Summons.Alert.newBuilder().setRound(alert.round());
+    Set<UserId> named = new HashSet<>(call.named());
+    ward.members().keySet().stream()
+        .filter(user -> !named.contains(user))
+        .forEach(user -> stated.addSpared(user.name()));
+    if (alert.isOpen()) {
+      stated
+          .setPhoneAfterMs(alert.phoneAtMillis() - alert.sinceMillis())
+          .setRole(alert.terms().role().filter(_ -> alert.copy().isEmpty()).orElse(""))
+          .setRoleAfterMs(alert.terms().patience().toMillis());
+    }
+    return stated;
+  }
+
+  /** Whether no more need be said of its call, unless that changes. */
+  static boolean isLast(Wake statement) {
+    return statement.getSummonsesList().stream()
+        .allMatch(
+            it -> it.hasAlert() && it.getUsersCount() == 0 && it.getAlert().getPhoneAfterMs() == 0);
   }
 
   /** For a device that cannot read the calls which newcomers may owe an answer. */

@@ -23,6 +23,7 @@ import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.Wake;
 
 /** Works out whom one of this device's saved messages wakes, and which calls it opens or ends. */
@@ -46,6 +47,8 @@ record Calling(Called called, MessageSource part, StoredEntry saved, SendId send
     List<Hash> cited = content.corrects().map(Citation::hash).stream().toList();
     if (correction != null) {
       addForVersions(correction, wakes);
+    } else if (content.alert().isPresent() && called.duty().isEmpty()) {
+      summonAnyone(wakes, new Place(part.summary().id(), saved.index()), saved.hash(), cited);
     } else if (content.urgent()) {
       wakes.add(called.users(), called.opened(saved.hash(), cited), List.of(send));
       summon(wakes, new Place(part.summary().id(), saved.index()), saved.hash(), cited);
@@ -80,20 +83,37 @@ record Calling(Called called, MessageSource part, StoredEntry saved, SendId send
       return;
     }
     List<Hash> earlier =
-        Stream.iterate(
-                annotations.predecessorOf(standing),
-                Optional::isPresent,
-                version -> version.flatMap(annotations::predecessorOf))
+        annotations
+            .earlierVersions(standing)
             .limit(MOST_EARLIER_VERSIONS)
-            .map(version -> version.orElseThrow().hash())
+            .map(Message::hash)
             .toList();
-    wakes.add(called.users(), called.opened(standing.hash(), earlier), List.of(send));
-    summon(wakes, Place.of(standing), standing.hash(), earlier);
+    if (annotations.alertOf(standing).isPresent()) {
+      summonAnyone(wakes, Place.of(standing), standing.hash(), earlier);
+    } else if (annotations.isOfAlert(standing)) {
+      // A withdrawal calls only whoever took the alert, as its full statement will say.
+      wakes.disarm(send);
+      replace(wakes, Wake.newBuilder(), earlier);
+    } else {
+      wakes.add(called.users(), called.opened(standing.hash(), earlier), List.of(send));
+      summon(wakes, Place.of(standing), standing.hash(), earlier);
+    }
+  }
+
+  /** Nobody is woken by name, since only the authority knows who is on duty. */
+  private void summonAnyone(Wakes wakes, Place place, Hash entry, List<Hash> replaced) {
+    Summons.Builder summons = called.summons(place.part(), place.index(), entry, send).toBuilder();
+    summons.setAlert(Summons.Alert.getDefaultInstance());
+    wakes.disarm(send);
+    replace(wakes, Wake.newBuilder().addSummonses(summons), replaced);
   }
 
   private void summon(Wakes wakes, Place place, Hash entry, List<Hash> replaced) {
-    Wake.Builder more =
-        Wake.newBuilder().addSummonses(called.summons(place.part(), place.index(), entry, send));
+    Summons summons = called.summons(place.part(), place.index(), entry, send);
+    replace(wakes, Wake.newBuilder().addSummonses(summons), replaced);
+  }
+
+  private static void replace(Wakes wakes, Wake.Builder more, List<Hash> replaced) {
     replaced.forEach(version -> more.addAnswered(Protos.bytes(version)));
     addUnlessEmpty(wakes, more.build());
   }

@@ -7,6 +7,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.CallState;
 import org.chainmail.device.host.Callback;
@@ -59,9 +60,13 @@ record CallsOnUser(DeviceParts parts) {
         isReported
             ? "'s device called you to an urgent message"
             : " called you urgently, with a message";
+    String label = parts.loadedColleagues().of(List.of(teller)).getFirst().label();
     String text =
-        "%s%s that had not reached this device. If you cannot see it, phone them."
-            .formatted(parts.loadedColleagues().of(List.of(teller)).getFirst().label(), what);
+        call.hasAlert()
+            ? "Nobody has taken an alert, so it has come to you as “%s”, but without its words. Phone %s, who %s it."
+                .formatted(call.getAlert().getRole(), label, isReported ? "can read" : "sent")
+            : "%s%s that had not reached this device. If you cannot see it, phone them."
+                .formatted(label, what);
     parts.listeners.notice(
         new Notice(
             Protos.hash(call.getMessage()).toString(),
@@ -113,6 +118,12 @@ record CallsOnUser(DeviceParts parts) {
     Summary newest = statements.newest(message.conversation());
     Annotations annotations = new Reaching(parts).annotationsOf(message);
     CallState state = annotations.callOf(message);
+    if (state.alert().filter(it -> it.stage() != AlertState.Stage.REPLACED).isPresent()
+        && !newest.status().isStopped()) {
+      // An answer would be for good, and an alert can be given back.
+      long ageMillis = parts.clock.ageMillis(message.newsSinceMillis());
+      return Optional.of(statements.of(message, annotations, ageMillis));
+    }
     if (state.over()
         || state.answers().given().stream().anyMatch(it -> it.author().equals(parts.user()))
         || newest.status().state() == Status.State.FORKED) {

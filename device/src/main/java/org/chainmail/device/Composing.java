@@ -11,6 +11,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Alert;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -21,6 +22,7 @@ import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 
 /** Makes a request's message, by fetching what it cites and uploading its file. */
@@ -31,6 +33,7 @@ record Composing(Turn turn) {
     }
     Content content = say.words();
     content.mentioned().forEach(this::awaitMember);
+    content.alert().flatMap(Alert::role).ifPresent(this::awaitRole);
     if (say.reply().isPresent()) {
       content = content.citing(Citation.of(Citation.Kind.REPLY, awaitAt(say.reply().get())));
     } else if (say.correct().isPresent()) {
@@ -55,6 +58,15 @@ record Composing(Turn turn) {
     if (!isMember(user) && !turn.newest().comingMembers().contains(user)) {
       throw new ChainmailException(
           user + " is not a member and cannot be mentioned, so nothing was sent.");
+    }
+  }
+
+  /** A slow relay does not hold the alert up. */
+  private void awaitRole(String name) {
+    Optional<Optional<Duty>> found =
+        turn.attempt().awaitBriefly("next role", it -> turn.device().roles().named(name, it));
+    if (found.filter(role -> role.isEmpty() || role.get().hasEnded()).isPresent()) {
+      throw new ChainmailException("There is no on-call role “" + name + "”, so nothing was sent.");
     }
   }
 
@@ -133,6 +145,8 @@ record Composing(Turn turn) {
     return words.text().equals(other.text())
         && (ImmutableSet.copyOf(words.mentioned()).equals(ImmutableSet.copyOf(other.mentioned()))
             || (say.correct().isPresent() && words.mentioned().isEmpty()))
+        && (words.alert().equals(other.alert())
+            || (say.correct().isPresent() && words.alert().isEmpty()))
         && (words.patient().equals(other.patient()) || words.patient().isEmpty());
   }
 

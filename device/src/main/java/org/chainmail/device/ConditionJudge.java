@@ -22,9 +22,11 @@ import org.chainmail.device.sending.ConditionCheck;
 import org.chainmail.device.sending.ConditionCheck.Verdict;
 import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.UnclaimedChanges;
+import org.chainmail.device.sending.Wakes;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 
 /** Says whether a send's conditions hold, by what the device has verified. */
@@ -39,6 +41,12 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
       if (!verdict.goes()) {
         return verdict;
       }
+    }
+    // A device of 0.6.0 would go on asking for an acknowledgement, and show no taker.
+    if (parts.revocations.level().isBelow(Level.FOUR) && Wakes.isAlert(send)) {
+      return parts.readiness.isUpToDate()
+          ? Verdict.of(false, Refusal.LEVEL_TOO_LOW)
+          : Verdict.WAITS;
     }
     return Verdict.of(Boards.fits(send.intent(), state), Refusal.NOTICES_ONLY);
   }

@@ -639,7 +639,13 @@ public final class ConversationCore {
 
   /** Ends one of the user's calls for everyone, since they have reached people in another way. */
   public void callOff(Message own, SendWatcher watcher) {
-    answer(Content.acknowledging(own).with(CallState.REACHED), watcher);
+    Content reached = Content.acknowledging(own).with(CallState.REACHED);
+    if (own.content().flatMap(Content::alert).isPresent()) {
+      // An earlier one may have come after a take, and so have counted for nothing.
+      send(reached.toPayload(), SendOptions.DEFAULT.withExpiry(RecentMessages.SHIFT), watcher);
+    } else {
+      answer(reached, watcher);
+    }
   }
 
   private void answer(Content answer, SendWatcher watcher) {

@@ -470,6 +470,10 @@ public final class DeviceCore {
     return new Reaching(parts);
   }
 
+  public AlertAnswers alerts() {
+    return new AlertAnswers(parts);
+  }
+
   public Boards boards() {
     return new Boards(this, parts);
   }

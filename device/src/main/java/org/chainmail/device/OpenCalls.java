@@ -29,6 +29,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.Wake;
 
 /**
@@ -152,7 +153,8 @@ final class OpenCalls implements Wakes.Statements {
         .isPresent();
   }
 
-  void onTold(Item item) {
+  /** {@code alert} is one that the item has taken or given back, and that must be stated anew. */
+  void onTold(Item item, Optional<Message> alert) {
     boolean isOwnAct = item.sender().id().equals(parts.setup.signer().certificate().id());
     boolean adds =
         item instanceof MembershipChange change
@@ -176,6 +178,7 @@ final class OpenCalls implements Wakes.Statements {
     if (item instanceof Message message && mayCall(message)) {
       watch(message, isOwnAct);
     }
+    alert.ifPresent(it -> watch(it, isOwnAct));
   }
 
   /** For calls that are not listed: they lie further back, or the store is of 0.5.0. */
@@ -224,12 +227,13 @@ final class OpenCalls implements Wakes.Statements {
       return;
     }
     List<Watched> all = new ArrayList<>(stored(parts.store));
+    boolean wasPressing = all.stream().anyMatch(it -> it.place.equals(fresh.place) && it.pressing);
     all.removeIf(it -> it.place.equals(fresh.place) || isOld(it));
     List<Watched> alike = all.stream().filter(it -> it.own == own).toList();
     if (alike.size() >= (own ? MOST_OWN : MOST_OF_OTHERS)) {
       all.remove(alike.getFirst());
     }
-    all.add(fresh);
+    all.add(fresh.due(pressing || wasPressing, fresh.dueMillis));
     lastStated.remove(fresh.place);
     beingStated.remove(fresh.place);
     save(all);
@@ -317,7 +321,8 @@ final class OpenCalls implements Wakes.Statements {
   private Wake state(Watched watched) {
     long ageMillis = parts.clock.ageMillis(watched.sinceMillis);
     Wake last = lastStated.get(watched.place);
-    if (last != null) {
+    // An alert has ages of its own.
+    if (last != null && last.getSummonsesList().stream().noneMatch(Summons::hasAlert)) {
       beingStated.put(watched.place, last.getSummonsesCount() == 0);
       return last.getSummonsesCount() == 0
           ? last
@@ -345,7 +350,7 @@ final class OpenCalls implements Wakes.Statements {
     if (!watched.own && statement.getSummonsesCount() + statement.getCallsCount() == 0) {
       return Wake.getDefaultInstance();
     }
-    beingStated.put(watched.place, statement.getSummonsesCount() == 0);
+    beingStated.put(watched.place, CallStatements.isLast(statement));
     lastStated.put(watched.place, statement);
     return statement;
   }

@@ -10,18 +10,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.people.Person;
+import org.chainmail.client.people.PhoneTest;
 import org.chainmail.client.people.Reached;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.OffDuty;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.SummonsReport;
+import org.chainmail.wire.authority.TestCall;
 
 /** Finds out how far urgent messages have got, under the rules of {@link DeviceCore}. */
 public final class Reaching {
@@ -40,11 +46,50 @@ public final class Reaching {
    * For each person whom it calls or who has answered. Only its author hears of pushes and pages.
    */
   public void of(Message urgent, Callback<List<Reached>> result) {
-    of(urgent, annotationsOf(urgent).acknowledgementsOf(urgent), result);
+    of(urgent, annotationsOf(urgent).callOf(urgent), result);
   }
 
-  /** The same, for a caller that has read the answers already. */
-  public void of(Message urgent, Acknowledgements answers, Callback<List<Reached>> result) {
+  /** The same, for a caller that has read the call's state already. */
+  public void of(Message urgent, CallState call, Callback<List<Reached>> result) {
+    List<UserId> free = call.named().stream().filter(it -> !call.bound().contains(it)).toList();
+    if (call.alert().isEmpty() || free.isEmpty()) {
+      of(urgent, call.answers(), result);
+      return;
+    }
+    parts.attention.absences(
+        free,
+        result.after(
+            away -> {
+              Set<UserId> off = new HashSet<>(Lists.transform(away, it -> it.person().user()));
+              sparing(
+                  OffDuty.sparedAmong(free, off::contains, this::isGone),
+                  urgent,
+                  call.answers(),
+                  result);
+            }));
+  }
+
+  private boolean isGone(UserId user) {
+    Person.Reach reach = parts.loadedColleagues().of(List.of(user)).getFirst().reach();
+    return reach == Person.Reach.LEFT || reach == Person.Reach.SUSPENDED;
+  }
+
+  private void sparing(
+      List<UserId> offDuty,
+      Message alert,
+      Acknowledgements answers,
+      Callback<List<Reached>> result) {
+    List<UserId> called = new ArrayList<>(answers.outstanding());
+    called.removeAll(offDuty);
+    List<Reached> spared =
+        offDuty.stream().map(it -> new Reached(it, Reached.Stage.OFF_DUTY, false, false)).toList();
+    of(
+        alert,
+        new Acknowledgements(answers.given(), called, List.of()),
+        result.from(all -> Stream.concat(all.stream(), spared.stream()).toList()));
+  }
+
+  void of(Message urgent, Acknowledgements answers, Callback<List<Reached>> result) {
     parts
         .readMarks(urgent.conversation())
         .fetchAll(result.after(marks -> withMarks(urgent, answers, marks, result)));
@@ -54,6 +99,22 @@ public final class Reaching {
   public void areCallsTaken(Callback<Boolean> result) {
     Wakes wakes = parts.background.wakes();
     wakes.beforeClosing(() -> result.accept(!wakes.hasUntakenCalls()));
+  }
+
+  /** Starts a test call to the user's phones, or asks after the last. */
+  public void testPhone(boolean starts, Callback<PhoneTest> result) {
+    parts.askAuthority(
+        AuthorityRequest.newBuilder().setTestCall(starts),
+        result.from(
+            reply -> {
+              TestCall call = reply.getTestCall();
+              return new PhoneTest(
+                  call.getPhones(),
+                  call.getTaken(),
+                  call.getFailed(),
+                  call.getAsker(),
+                  call.getLost());
+            }));
   }
 
   private void withMarks(

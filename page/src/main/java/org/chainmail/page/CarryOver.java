@@ -110,7 +110,7 @@ final class CarryOver {
                 : new WaitingMessage.Doubtful(post.seen(), Optional.ofNullable(send.stopReason()));
     SendOptions options = SendOptions.DEFAULT.withId(send.id()).withStrict(post.strict());
     return Content.in(post.payload())
-        .filter(content -> content.isAcknowledgement() || !content.isRemark())
+        .filter(content -> content.isAnswer() || !content.isRemark())
         .map(it -> new WaitingMessage(send.conversation(), it, Optional.empty(), options, state));
   }
 

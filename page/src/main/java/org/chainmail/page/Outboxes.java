@@ -42,7 +42,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
 
   /** Nobody waits for the acknowledgement by which the user settles a call of their own. */
   private boolean answersColleague(Content remark, ConversationCore conversation) {
-    return remark.isAcknowledgement()
+    return remark.isAnswer()
         && !conversation
             .history()
             .isBy(device.signer().certificate().subject(), remark.cites().orElseThrow());
@@ -122,7 +122,7 @@ record Outboxes(DeviceCore device, Unfinished unfinished, Uploads uploads) {
             : Legible.text(content.text()),
         content.urgent(),
         Excerpts.patientOf(content),
-        content.cites().filter(_ -> content.isAcknowledgement()).map(Citation::index).orElse(null),
+        content.cites().filter(_ -> content.isAnswer()).map(Citation::index).orElse(null),
         Excerpts.fileOf(content),
         false,
         false,

@@ -55,6 +55,7 @@ public final class PageService {
     new CheckRoutes(session, updates, people).addTo(routes);
     new RoleRoutes(session, people).addTo(routes);
     new BoardRoutes(session, updates::onChanged).addTo(routes);
+    new AlertRoutes(session).addTo(routes);
     new PagerRoutes(session, readings, citing, people).addTo(routes);
     new RecordRoutes(session, people, titles).addTo(routes);
     listening = List.of(device.listen(updates), device.listen(uploads));

@@ -74,7 +74,7 @@ record PagerRoutes(Session session, Readings readings, Citing citing, People peo
                     readings
                         .of(part.id())
                         .annotationsSince(urgent.index(), Routes.summaryOf(part))
-                        .acknowledgementsOf(urgent),
+                        .callOf(urgent),
                     call.then(all -> call.answer(all.stream().map(this::view).toList()))));
   }
 

@@ -13,8 +13,9 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
-import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.AlertState;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
@@ -119,7 +120,7 @@ final class Presenter {
             .filter(at -> at > 0)
             .orElseGet(() -> conversation.history().metAtMillis().orElse(0L)),
         overview.last().map(excerpts::of).orElse(null),
-        newest(annotations.owedBy(session.user())).stream().map(excerpts::of).toList(),
+        newest(annotations.owedBy(session.user())).stream().map(it -> owed(it, excerpts)).toList(),
         newest(annotations.awaitedBy(session.user())).stream()
             .filter(it -> !annotations.isSettledByAuthor(it) && !isBeingSettled(it, conversation))
             .map(it -> unanswered(it, excerpts))
@@ -167,9 +168,18 @@ final class Presenter {
   }
 
   private Shown.Unanswered unanswered(Message urgent, Excerpts excerpts) {
-    Acknowledgements answers = excerpts.annotations().acknowledgementsOf(urgent);
+    CallState call = excerpts.annotations().callOf(urgent);
     return new Shown.Unanswered(
-        excerpts.of(urgent), answers.given().size(), people.of(answers.outstanding()));
+        excerpts.of(urgent),
+        call.answers().given().size(),
+        people.of(call.answers().outstanding()),
+        call.alert().filter(AlertState::isOpen).map(AlertState::phoneAtMillis).orElse(null));
+  }
+
+  private Shown.Owed owed(Message urgent, Excerpts excerpts) {
+    CallState call = excerpts.annotations().callOf(urgent);
+    return new Shown.Owed(
+        excerpts.of(urgent), call.alert().isPresent() && !call.bound().contains(session.user()));
   }
 
   /** For quoting any message from an index on. */

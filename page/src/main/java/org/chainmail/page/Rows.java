@@ -13,6 +13,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.CallState;
 import org.chainmail.client.content.Caution;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -130,7 +131,8 @@ final class Rows {
 
   private Shown.Row readable(Message message, Content content) {
     Annotations annotations = excerpts.annotations();
-    Acknowledgements answers = annotations.acknowledgementsOf(message);
+    CallState call = annotations.callOf(message);
+    Acknowledgements answers = call.answers();
     Shown.Body body =
         new Shown.Body(
             content.urgent(),
@@ -152,7 +154,8 @@ final class Rows {
             annotations.otherReportsOf(message).stream().map(Rows::shown).toList(),
             content.isWithdrawn(),
             people.of(content.mentioned()),
-            Excerpts.patientOf(content));
+            Excerpts.patientOf(content),
+            call.alert().map(it -> AlertRoutes.view(it, call.bound(), people, me)).orElse(null));
     return new Shown.Row(
         message.index(),
         message.hash().toString(),

@@ -47,7 +47,14 @@ record SendRoutes(
         message.objects("mentions").stream().map(it -> new UserId(it.text("user"))).toList();
     Content words = Content.of(message.text("text")).mentioning(mentions);
     Content plain = message.patient().map(words::about).orElse(words);
-    Content content = message.flag("urgent") ? plain.asUrgent() : plain;
+    Content content =
+        message.flag("urgent")
+            ? message
+                .object("alert")
+                .map(AlertRoutes::termsIn)
+                .map(plain::asAlert)
+                .orElseGet(plain::asUrgent)
+            : plain;
     List<PickedFile> files = message.objects("files").stream().map(PickedFile::in).toList();
     Fields cited = message.object("cites").orElse(null);
     if (cited == null) {
@@ -304,7 +311,8 @@ record SendRoutes(
                 .orElseThrow(),
             citing.people().of(content.mentioned()),
             cited.map(it -> it.part().toString()).orElse(null),
-            cited.map(Place::index).orElse(null)));
+            cited.map(Place::index).orElse(null),
+            content.alert().map(AlertRoutes::view).orElse(null)));
   }
 
   private Sight sight(ConversationCore conversation, Fields seen) {

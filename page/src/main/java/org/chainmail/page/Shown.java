@@ -39,7 +39,28 @@ final class Shown {
       List<String> after,
       boolean settled) {}
 
-  record Unanswered(Excerpt inline, int acknowledged, List<Person> outstanding) {}
+  record Owed(Excerpt inline, boolean toTake) {}
+
+  record Unanswered(
+      Excerpt inline, int acknowledged, List<Person> outstanding, @Nullable Long phoneAt) {}
+
+  record AlertTerms(long seconds, @Nullable String role) {}
+
+  record Alert(
+      AlertTerms inline,
+      String stage,
+      @Nullable Person taker,
+      boolean onCall,
+      long takenAt,
+      boolean mayGiveBack,
+      @Nullable Person givenBackBy,
+      boolean passedOn,
+      boolean roleFailed,
+      long passOnAt,
+      long phoneAt,
+      List<Person> bound) {}
+
+  record PhoneTest(String words, boolean over, boolean passed, boolean includesThisDevice) {}
 
   record Summary(
       String id,
@@ -54,7 +75,7 @@ final class Shown {
       long unchecked,
       long activeAt,
       @Nullable Excerpt last,
-      List<Excerpt> toAcknowledge,
+      List<Owed> toAcknowledge,
       List<Unanswered> unanswered,
       long pending,
       long refused,
@@ -140,7 +161,11 @@ final class Shown {
       boolean editable) {}
 
   record Unsent(
-      boolean strict, List<Person> mentions, @Nullable String conversation, @Nullable Long index) {}
+      boolean strict,
+      List<Person> mentions,
+      @Nullable String conversation,
+      @Nullable Long index,
+      @Nullable AlertTerms alert) {}
 
   record Draft(String key, String conversation, String contents, List<String> lackingFiles) {}
 
@@ -194,11 +219,12 @@ final class Shown {
       List<OtherReport> otherReports,
       boolean withdrawn,
       List<Person> mentions,
-      @Nullable Patient patient) {
+      @Nullable Patient patient,
+      @Nullable Alert alert) {
     static Body withoutWords(List<Caution> cautions, boolean owed) {
       return new Body(
           owed, null, false, null, null, null, null, List.of(), List.of(), List.of(), List.of(),
-          List.of(), owed, null, cautions, List.of(), false, List.of(), null);
+          List.of(), owed, null, cautions, List.of(), false, List.of(), null, null);
     }
   }
 

@@ -1,6 +1,8 @@
 package org.chainmail.protocol;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The authority's word that a user has said that they are off duty, and who covers for them.
@@ -31,6 +33,14 @@ public record OffDuty(
 
   public boolean holdsAt(long millis) {
     return millis < untilMillis;
+  }
+
+  /** Those of an alert's people whom it leaves in peace: none, unless someone else is on duty. */
+  public static List<UserId> sparedAmong(
+      List<UserId> called, Predicate<UserId> isOffDuty, Predicate<UserId> isGone) {
+    return called.stream().allMatch(isOffDuty.or(isGone))
+        ? List.of()
+        : called.stream().filter(isOffDuty).toList();
   }
 
   public byte[] encode() {

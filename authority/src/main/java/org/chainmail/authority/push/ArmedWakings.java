@@ -42,14 +42,19 @@ final class ArmedWakings {
   }
 
   /** {@code roles} has one at most. */
-  record Armed(Send send, List<UserId> users, List<UserId> roles) {
+  record Armed(Send send, List<UserId> users, List<UserId> roles, boolean isAlert) {
     static Armed read(Decoder in) {
       return new Armed(
-          new Send(UserId.read(in), in.hash()), in.list(UserId::read), in.list(UserId::read));
+          new Send(UserId.read(in), in.hash()),
+          in.list(UserId::read),
+          in.list(UserId::read),
+          in.hasMore() && in.bool());
     }
 
     byte[] encode() {
-      return send.encode().list(users, UserId::write).list(roles, UserId::write).toBytes();
+      Encoder out = send.encode().list(users, UserId::write).list(roles, UserId::write);
+      // Until the level rises, release 0.6.0 may be put back.
+      return (isAlert ? out.bool(true) : out).toBytes();
     }
   }
 
@@ -83,7 +88,8 @@ final class ArmedWakings {
         new Armed(
             send,
             told.getUsersList().stream().distinct().map(UserId::new).toList(),
-            Stream.of(told.getRole()).filter(it -> !it.isEmpty()).map(UserId::new).toList());
+            Stream.of(told.getRole()).filter(it -> !it.isEmpty()).map(UserId::new).toList(),
+            told.getAlert());
     long others =
         waiting.keySet().stream()
             .filter(it -> it.sender.equals(sender) && !it.equals(send))

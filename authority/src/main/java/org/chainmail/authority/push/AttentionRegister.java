@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -147,8 +148,23 @@ public final class AttentionRegister {
     }
   }
 
-  boolean isOffDuty(UserId user) throws IOException {
-    ByteString record = of(user).getOffDuty();
+  public List<UserId> sparedAmong(List<UserId> called) {
+    return OffDuty.sparedAmong(
+        called,
+        this::isOffDuty,
+        user ->
+            directory.isSuspended(user)
+                || directory.staff().find(user.name()).filter(it -> !it.left()).isEmpty());
+  }
+
+  /** A record that cannot be read spares nobody. */
+  boolean isOffDuty(UserId user) {
+    ByteString record;
+    try {
+      record = of(user).getOffDuty();
+    } catch (IOException _) {
+      return false;
+    }
     return !record.isEmpty() && OffDuty.decode(record.toByteArray()).holdsAt(clock.millis());
   }
 

@@ -63,6 +63,8 @@ final class PushQueue implements AutoCloseable {
    */
   private record Retry(Duration least, Duration backoff) {}
 
+  private record Push(long atNanos, boolean wasTaken) {}
+
   private final PushServices services;
   private final Subscriptions subscriptions;
   private final OwedPushes owed;
@@ -74,7 +76,7 @@ final class PushQueue implements AutoCloseable {
   private final Map<Recipient, Phone> phones = new HashMap<>();
   private final Set<Recipient> putOff = new HashSet<>();
   private final Map<Result, AtomicLong> results = new EnumMap<>(Result.class);
-  private final Set<Recipient> failing = ConcurrentHashMap.newKeySet();
+  private final Map<Recipient, Push> lastPushes = new ConcurrentHashMap<>();
   private final AtomicLong overdue = new AtomicLong();
 
   PushQueue(
@@ -137,7 +139,16 @@ final class PushQueue implements AutoCloseable {
 
   /** False if it has no subscription, or its service did not take the last push. */
   boolean canWake(Recipient device) {
-    return !failing.contains(device) && subscriptionOf(device).isPresent();
+    Push last = lastPushes.get(device);
+    return (last == null || last.wasTaken) && subscriptionOf(device).isPresent();
+  }
+
+  /** Empty if no push has been tried since then, and one still can be. */
+  Optional<Boolean> wasTakenSince(Recipient device, long nanos) {
+    return Optional.ofNullable(lastPushes.get(device))
+        .filter(it -> it.atNanos - nanos >= 0)
+        .map(Push::wasTaken)
+        .or(() -> Optional.of(false).filter(_ -> subscriptionOf(device).isEmpty()));
   }
 
   private void store(List<Recipient> devices, Consumer<Recipient> then) {
@@ -149,7 +160,7 @@ final class PushQueue implements AutoCloseable {
     }
   }
 
-  private List<Recipient> wakeable(List<Recipient> devices) {
+  List<Recipient> wakeable(List<Recipient> devices) {
     return devices.stream().filter(it -> subscriptionOf(it).isPresent()).toList();
   }
 
@@ -237,11 +248,7 @@ final class PushQueue implements AutoCloseable {
     }
     PushKind kind = owed.has(device.id()) ? PushKind.URGENT : PushKind.URGENT_AGAIN;
     Answer answer = sender.send(subscription, kind);
-    if (answer.result() == Result.TAKEN) {
-      failing.remove(device);
-    } else {
-      failing.add(device);
-    }
+    lastPushes.put(device, new Push(System.nanoTime(), answer.result() == Result.TAKEN));
     boolean givenUp = answer.result() == Result.TRY_AGAIN && failures + 1 == ATTEMPTS;
     Result result = givenUp ? Result.GIVEN_UP : answer.result();
     Objects.requireNonNull(results.get(result)).incrementAndGet();

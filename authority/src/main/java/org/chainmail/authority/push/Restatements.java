@@ -29,7 +29,11 @@ final class Restatements {
         "the number of people to call");
     UserId caller = stated.getCaller().isEmpty() ? asker : new UserId(stated.getCaller());
     long shift = Summoner.SHIFT.toMillis();
-    return Summons.newBuilder()
+    Summons.Builder checked = Summons.newBuilder();
+    if (stated.hasAlert() && stated.getRole().isEmpty()) {
+      checked.setAlert(AlertSummonses.checked(stated.getAlert()));
+    }
+    return checked
         .setMessage(Protos.bytes(Protos.hash(stated.getMessage())))
         .setConversation(Protos.bytes(Protos.conversation(stated.getConversation())))
         .setIndex(Protos.index(stated.getIndex()))
@@ -55,6 +59,14 @@ final class Restatements {
   }
 
   static Summons merge(Summons held, UserId asker, Summons stated) {
+    if (!stated.getWithdrawn() && held.hasAlert() && stated.hasAlert()) {
+      return AlertSummonses.merge(held, asker, stated);
+    }
+    if (!stated.getWithdrawn()
+        && held.hasAlert() != stated.hasAlert()
+        && asker.name().equals(held.getCaller())) {
+      return stated; // A reader had called it what it is not.
+    }
     return stated.getWithdrawn() && stated.getAsOf() >= held.getAsOf()
         ? releasing(held, asker.name(), stated.getAsOf())
         : merge(held, stated, asker.name().equals(held.getCaller()));
@@ -119,9 +131,14 @@ final class Restatements {
     return next.clearBound().addAllBound(bound).build();
   }
 
-  /** A reader's statement of an unknown call. It takes no position, so the caller's will stand. */
+  /**
+   * A reader's statement of an unknown call. Only an alert takes its position, since otherwise the
+   * caller's must stand.
+   */
   static Summons reported(Summons stated) {
-    return adding(stated.toBuilder().clearAsOf().clearUsers().clearBound(), stated);
+    return stated.hasAlert()
+        ? stated
+        : adding(stated.toBuilder().clearAsOf().clearUsers().clearBound(), stated);
   }
 
   /** Most restatements change nothing but positions, which are not worth a write. */

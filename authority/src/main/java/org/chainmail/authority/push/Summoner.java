@@ -55,6 +55,9 @@ public final class Summoner {
 
     boolean canWake(UserId user);
 
+    /** Those of an alert's people whom it leaves in peace. */
+    List<UserId> sparedAmong(List<UserId> called);
+
     /** Unless it is {@linkplain Summoner#onPaged taken}, it is asked for again. */
     void page(UserId caller, UserId user, Hash id);
   }
@@ -62,7 +65,9 @@ public final class Summoner {
   /** What is noted of one person and one message. */
   private enum Fact {
     ANSWERED,
-    PAGED;
+    PAGED,
+    /** Of an alert's send, which then need not call in its place. */
+    STATED;
 
     Hash key(Hash message, UserId user) {
       return Hash.digest(new Encoder().name(name()).hash(message).name(user.name()).toBytes());
@@ -77,6 +82,9 @@ public final class Summoner {
     long wokenMillis;
     long pagedMillis;
     boolean isMisdated;
+
+    /** Those whom an alert has woken because nobody took it. */
+    final Set<UserId> alarmed = new HashSet<>(0);
 
     Open(Summons summons) {
       this.summons = summons;
@@ -123,6 +131,16 @@ public final class Summoner {
       return Optional.of(summons.getSend()).filter(it -> !it.isEmpty()).map(Protos::hash);
     }
 
+    /** An alert that is given back pages again, and a gateway acts on each id once. */
+    Hash pageOf(UserId user) {
+      long round = summons.getAlert().getRound();
+      return Fact.PAGED.key(
+          round == 0
+              ? message
+              : Hash.digest(new Encoder().hash(message).name(Long.toString(round)).toBytes()),
+          user);
+    }
+
     /** With the caller, so that nobody can take a message's place by opening it first. */
     Hash key() {
       return Hash.digest(new Encoder().hash(message).name(caller.name()).toBytes());
@@ -131,6 +149,7 @@ public final class Summoner {
 
   private final PagingConfig config;
   private final Means means;
+  private final Decrees decrees;
   private final CallClock clock;
   private final BackupCalls onRoles;
   private final Notes summonses;
@@ -160,6 +179,7 @@ public final class Summoner {
       throws IOException {
     this.config = config;
     this.means = means;
+    this.decrees = decrees;
     clock = new CallClock(wall, steadyMillis);
     onRoles =
         new BackupCalls(
@@ -282,6 +302,20 @@ public final class Summoner {
     var _ = state(caller, summons.build());
   }
 
+  /** The same for an alert, with its first push. A reader may have stated it in full meanwhile. */
+  public synchronized void callUnsettledAlert(UserId caller, Hash send, List<UserId> users)
+      throws IOException {
+    if (!earlyAnswers.contains(Fact.STATED.key(send, caller))) {
+      Summons.Builder summons =
+          Summons.newBuilder()
+              .setMessage(Protos.bytes(send))
+              .setCaller(caller.name())
+              .setAlert(Summons.Alert.getDefaultInstance());
+      users.forEach(user -> summons.addUsers(user.name()));
+      means.wake(caller, state(caller, summons.build()));
+    }
+  }
+
   /** Gives those whom it begins to call by name. */
   private List<UserId> state(UserId asker, Summons stated) throws IOException {
     Open fresh =
@@ -324,12 +358,19 @@ public final class Summoner {
       }
     }
     Set<UserId> now = Set.copyOf(silentIn(open));
+    if (open.summons.hasAlert() && open.send().isPresent()) {
+      remember(Fact.STATED.key(open.send().get(), open.caller));
+    }
     if (isCallers) {
       for (UserId user : silentIn(open)) {
         if (unsettledOf(open).filter(it -> isPaged(it, user)).isPresent()) {
-          note(Fact.PAGED.key(open.message, user), open.message);
+          note(open.pageOf(user), open.message);
         }
       }
+    }
+    Optional<Open> unsettled = unsettledOf(open).filter(it -> it.summons.hasAlert());
+    if (open.summons.hasAlert() && unsettled.isPresent()) {
+      end(unsettled.get());
     }
     return open.named().filter(user -> now.contains(user) && !before.contains(user)).toList();
   }
@@ -342,12 +383,16 @@ public final class Summoner {
   }
 
   private boolean isPaged(Open open, UserId user) {
-    return factsByMessage.containsEntry(open.message, Fact.PAGED.key(open.message, user));
+    return factsByMessage.containsEntry(open.message, open.pageOf(user));
   }
 
   private void replace(Open open, Summons next) throws IOException {
     if (!Restatements.callAlike(open.summons, next)) {
       store(open, next);
+    }
+    if (open.summons.getAlert().getRound() != next.getAlert().getRound()) {
+      open.alarmed.clear();
+      open.wokenMillis = clock.millis();
     }
     byVoucher.remove(open.voucher(), open);
     open.summons = next;
@@ -386,9 +431,7 @@ public final class Summoner {
 
   private void answer(UserId user, Hash message) throws IOException {
     Hash key = Fact.ANSWERED.key(message, user);
-    if (earlyAnswers.add(key) && earlyAnswers.size() > EARLY_ANSWERS) {
-      earlyAnswers.removeFirst();
-    }
+    remember(key);
     for (Open open : List.copyOf(byMessage.get(message))) {
       if (open.caller.equals(user)) {
         ended.add(open.key());
@@ -396,6 +439,12 @@ public final class Summoner {
       } else {
         note(key, message);
       }
+    }
+  }
+
+  private void remember(Hash fact) {
+    if (earlyAnswers.add(fact) && earlyAnswers.size() > EARLY_ANSWERS) {
+      earlyAnswers.removeFirst();
     }
   }
 
@@ -419,6 +468,9 @@ public final class Summoner {
       boolean pages =
           config.webhook().filter(it -> age >= it.after().toMillis()).isPresent()
               && Math.abs(now - open.pagedMillis) >= PAGE_AGAIN.toMillis();
+      if (AlertSummonses.mustPhone(open.summons, now) || !standInsFor(open).isEmpty()) {
+        raiseAlarm(open, now);
+      }
       if (wakes || pages) {
         List<UserId> silent = silentIn(open);
         // One that is restated is kept for whoever is added, until the caller ends it.
@@ -427,7 +479,8 @@ public final class Summoner {
                 && onCall(open).isEmpty()
                 && open.summons.getAsOf() == 0
                 && !open.isReported();
-        if (age > SHIFT.toMillis() || isDone) {
+        long earlier = open.summons.hasAlert() ? open.summons.getEarlierMs() : 0;
+        if (age + earlier > SHIFT.toMillis() || isDone) {
           end(open);
           continue;
         }
@@ -446,6 +499,20 @@ public final class Summoner {
     redateNotes();
   }
 
+  /** Wakes at once whoever an untaken alert has come to: those on call, and at last its caller. */
+  private void raiseAlarm(Open alert, long now) {
+    List<UserId> due = new ArrayList<>(standInsFor(alert));
+    if (AlertSummonses.mustPhone(alert.summons, now)) {
+      due.add(alert.caller);
+    }
+    due.removeIf(user -> !alert.alarmed.add(user) || hasAnswered(alert.message, user));
+    means.wake(alert.voucher(), due);
+  }
+
+  private List<UserId> standInsFor(Open open) {
+    return AlertSummonses.standIns(open.summons, clock.millis(), decrees);
+  }
+
   private void redateNotes() throws IOException {
     if (clock.noticeSetting()) {
       byMessage.values().forEach(it -> it.isMisdated = true);
@@ -459,7 +526,7 @@ public final class Summoner {
   }
 
   private void page(Open open, UserId user) {
-    Hash id = Fact.PAGED.key(open.message, user);
+    Hash id = open.pageOf(user);
     if (!isPaged(open, user)
         && unsettledOf(open)
             .filter(
@@ -486,7 +553,7 @@ public final class Summoner {
       } else {
         report.addUnwoken(user.name());
       }
-      if (factsByMessage.containsEntry(message, Fact.PAGED.key(message, user))) {
+      if (isPaged(of(asker, message).orElseThrow(), user)) {
         report.addPaged(user.name());
       }
     }
@@ -496,7 +563,16 @@ public final class Summoner {
   public synchronized Summonses calling(UserId user) {
     Summonses.Builder found = Summonses.newBuilder();
     for (Open open : byMessage.values()) {
-      if (mayCall(open, user) && silentIn(open).contains(user)) {
+      if (!mayCall(open, user)
+          && standInsFor(open).contains(user)
+          && silentIn(open).contains(user)) {
+        found.addOpen(
+            Summons.newBuilder()
+                .setMessage(open.summons.getMessage())
+                .setCaller(open.caller.name())
+                .setReporter(open.summons.getReporter())
+                .setAlert(Summons.Alert.newBuilder().setRole(open.summons.getAlert().getRole())));
+      } else if (mayCall(open, user) && silentIn(open).contains(user)) {
         found.addOpen(
             Summons.newBuilder()
                 .setMessage(open.summons.getMessage())
@@ -538,11 +614,23 @@ public final class Summoner {
         open.role().isPresent() && onCall.isEmpty()
             ? open.summons.getBoundList().stream().map(UserId::new)
             : Stream.concat(open.named(), onCall.orElse(List.of()).stream());
-    return called
-        .distinct()
-        .filter(user -> !user.equals(open.caller) && !open.summons.containsReleased(user.name()))
-        .filter(user -> !hasAnswered(open.message, user))
-        .toList();
+    List<UserId> silent =
+        called
+            .distinct()
+            .filter(
+                user -> !user.equals(open.caller) && !open.summons.containsReleased(user.name()))
+            .filter(user -> !hasAnswered(open.message, user))
+            .toList();
+    return open.summons.hasAlert() ? calledByAlert(open, silent) : silent;
+  }
+
+  private List<UserId> calledByAlert(Open alert, List<UserId> silent) {
+    List<UserId> free =
+        silent.stream().filter(it -> !alert.summons.getBoundList().contains(it.name())).toList();
+    Set<UserId> called = new LinkedHashSet<>(silent);
+    means.sparedAmong(free).forEach(called::remove);
+    standInsFor(alert).stream().filter(it -> !hasAnswered(alert.message, it)).forEach(called::add);
+    return List.copyOf(called);
   }
 
   private boolean hasAnswered(Hash message, UserId user) {

@@ -19,11 +19,13 @@ import org.chainmail.authority.notes.Notebook;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.authority.Unwakeable;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.DirectoryState;
 import org.slf4j.Logger;
@@ -52,6 +54,7 @@ public final class Waker implements AutoCloseable {
   private final AttentionRegister attention;
   private final Summoner summoner;
   private final Optional<PagingGateway> gateway;
+  private final TestCalls testCalls;
   private final Ringer mentions;
   private final OwedPushes owedMentions;
   private final Set<Hash> mentionedInARest = ConcurrentHashMap.newKeySet();
@@ -74,6 +77,9 @@ public final class Waker implements AutoCloseable {
             (asker, users) -> wakeAll(asker.name(), users),
             users -> queue.putOff(devicesOf(users)));
 
+    testCalls =
+        new TestCalls(
+            queue, user -> devicesOf(List.of(user)), user -> pace.wake(user, List.of(user)), timer);
     armed = new ArmedWakings(notebook.notes("armed"), timer, this::fire);
     owedMentions = new OwedPushes(notebook.notes("mentioned"));
     mentions =
@@ -132,9 +138,20 @@ public final class Waker implements AutoCloseable {
             .filter(call -> call.getStage() == Wake.Call.Stage.OPENED)
             .flatMap(call -> directory.decrees().duty(new UserId(call.getRole())).stream())
             .flatMap(duty -> duty.firstCalled().stream());
+    // A reader's statement may be a repeat, which must not wake the ward again.
+    Stream<UserId> alerted =
+        asked.getSummonsesList().stream()
+            .filter(it -> it.hasAlert() && it.getAsOf() == 0)
+            .map(it -> it.getUsersList().stream().limit(Limits.MEMBERS).map(UserId::new).toList())
+            .flatMap(
+                all -> {
+                  List<UserId> spared = attention.sparedAmong(all);
+                  return all.stream().filter(user -> !spared.contains(user));
+                });
     pace.wake(
         asker,
-        Stream.concat(asked.getUsersList().stream().map(UserId::new), onCall)
+        Stream.of(asked.getUsersList().stream().map(UserId::new), onCall, alerted)
+            .flatMap(users -> users)
             .filter(user -> !user.equals(asker))
             .distinct()
             .toList());
@@ -142,6 +159,43 @@ public final class Waker implements AutoCloseable {
 
   public Summoner summoner() {
     return summoner;
+  }
+
+  public TestCalls testCalls() {
+    return testCalls;
+  }
+
+  /** Everyone on a rota whom no push would reach. */
+  public Unwakeable unwakeable() {
+    Unwakeable.Builder all = Unwakeable.newBuilder();
+    for (Duty duty : directory.decrees().duties()) {
+      for (UserId user : duty.rota().people()) {
+        String place =
+            duty.holder().equals(Optional.of(user))
+                ? "holder"
+                : duty.backup().equals(Optional.of(user)) ? "backup" : "listed";
+        whyUnwakeable(user)
+            .ifPresent(
+                why ->
+                    all.addPeopleBuilder()
+                        .setRole(duty.name())
+                        .setUser(user.name())
+                        .setPlace(place)
+                        .setWhy(why));
+      }
+    }
+    return all.build();
+  }
+
+  private Optional<String> whyUnwakeable(UserId user) {
+    List<Recipient> devices = devicesOf(List.of(user));
+    if (devices.stream().anyMatch(queue::canWake)) {
+      return Optional.empty();
+    }
+    if (devices.isEmpty()) {
+      return Optional.of("no_device");
+    }
+    return Optional.of(queue.wakeable(devices).isEmpty() ? "not_subscribed" : "push_failed");
   }
 
   /** Throws unless the device may give this. An empty endpoint ends its subscription. */
@@ -241,6 +295,11 @@ public final class Waker implements AutoCloseable {
     }
 
     @Override
+    public List<UserId> sparedAmong(List<UserId> called) {
+      return attention.sparedAmong(called);
+    }
+
+    @Override
     public void page(UserId caller, UserId user, Hash id) {
       if (directory
           .staff()
@@ -264,6 +323,10 @@ public final class Waker implements AutoCloseable {
 
   private void fire(ArmedWakings.Armed due) throws IOException {
     UserId sender = due.send().sender();
+    if (due.isAlert()) {
+      summoner.callUnsettledAlert(sender, due.send().name(), due.users());
+      return;
+    }
     wakeAll(sender.name(), due.users());
     Optional<UserId> role = due.roles().stream().findAny();
     if (role.isPresent()) {

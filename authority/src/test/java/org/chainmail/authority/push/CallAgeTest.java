@@ -87,6 +87,11 @@ class CallAgeTest implements Summoner.Means {
   public void wakeAgain(UserId caller, List<UserId> users) {}
 
   @Override
+  public List<UserId> sparedAmong(List<UserId> called) {
+    return List.of();
+  }
+
+  @Override
   public boolean canWake(UserId user) {
     return true;
   }

@@ -5,11 +5,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Alert;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /** What posting results needs of a device. */
 public interface Chat {
@@ -65,6 +67,12 @@ public interface Chat {
   Optional<Post> standingFor(Place own) throws Rejection, InterruptedException;
 
   Ward ward(ConversationId anyPart);
+
+  /** The terms on which an urgent result calls. With none, everyone must acknowledge it. */
+  Optional<Alert> alert();
+
+  /** Who has it, if it is an alert. */
+  Optional<UserId> takerOf(Post post) throws Rejection, InterruptedException;
 
   /** Waits a while for one that is pending. */
   Fate fateOf(SendId send) throws Rejection, InterruptedException;

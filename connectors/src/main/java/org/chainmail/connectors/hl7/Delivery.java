@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Alert;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.ReportLabel;
 import org.chainmail.connectors.hl7.Chat.Fate;
 import org.chainmail.connectors.hl7.Chat.Post;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /**
  * Posts a report to its own ward, and to every ward that has another report of its order. Each copy
@@ -156,6 +158,7 @@ final class Delivery {
     }
     List<Post> copies = within(ward, own);
     List<OtherReport> marks = new ArrayList<>();
+    List<UserId> takers = new ArrayList<>();
     boolean isDue = copies.isEmpty();
     boolean isUrgent = received.critical();
     for (Other other : others.subList(Math.max(0, others.size() - MOST_LISTED), others.size())) {
@@ -166,16 +169,20 @@ final class Delivery {
       for (Post post : here) {
         marks.add(markOf(other, Optional.of(post.at())));
         isDue |= copies.stream().noneMatch(it -> it.lists(post) || post.lists(it));
-        isUrgent |= post.content().urgent() && mayOutdate(other);
+        if (post.content().urgent() && mayOutdate(other)) {
+          isUrgent = true;
+          chat.takerOf(post).ifPresent(takers::add);
+        }
       }
     }
     if (isDue) {
       SendId send = ResultPoster.idFor(chat, Names.hashOf(report.id(), ward.id(), copies.size()));
       ledger.note(report.id(), new Ledger.Sent(ward.id(), send));
       Content content = Content.of(received.text()).listing(marks);
+      Optional<Alert> alert = chat.alert().map(it -> it.outdating(takers));
       ward.save(
           send,
-          isUrgent ? content.asUrgent() : content,
+          isUrgent ? alert.map(content::asAlert).orElseGet(content::asUrgent) : content,
           Heading.of(received.text()).patient(report.order()));
     }
   }

@@ -21,10 +21,13 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.AlertState;
+import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.Caller;
 import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.connectors.text.Wording;
@@ -83,6 +86,11 @@ public final class Answers implements DeviceListener {
     if (outcome instanceof Outcome.Saved) {
       var _ = device.conversation(id).explainOverruled(); // Even an earlier process's.
     }
+  }
+
+  /** For the program's own alerts. */
+  public void onAlert(Message alert, AlertState state) {
+    writer.execute(() -> emit(Alerting.json(alert, state, device.user()).put("event", "alert")));
   }
 
   synchronized void emit(JsonObject event) {

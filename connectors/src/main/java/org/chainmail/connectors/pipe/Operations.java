@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -18,6 +19,8 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Patience;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.AlertState;
+import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.connectors.operations.Caller;
 import org.chainmail.connectors.operations.CommandFailure;
@@ -106,6 +109,9 @@ public final class Operations {
         serve(request, () -> pager.showDuty(request, changed));
       }
       case "acknowledge" -> serve(request, () -> acknowledge(request));
+      case "take" -> answerAlert(request, device.alerts()::take);
+      case "give_back" -> answerAlert(request, device.alerts()::giveBack);
+      case "call_off" -> answerAlert(request, device.alerts()::callOff);
       case "reached" -> serve(request, () -> pager.showReached(request));
       case "post_notice" -> serve(request, () -> pager.postNotice(request));
       case "count_notice" -> serve(request, () -> pager.countNotice(request));
@@ -122,7 +128,7 @@ public final class Operations {
       case "list" -> serve(request, () -> list(request));
       default ->
           throw new CommandFailure(
-              "\"op\" is send, acknowledge, save, follow, list, found, members, status, withdraw, tag, reached, team_call, post_notice, count_notice, mute, unmute, off_duty, on_duty or duty.");
+              "\"op\" is send, acknowledge, take, give_back, call_off, save, follow, list, found, members, status, withdraw, tag, reached, team_call, post_notice, count_notice, mute, unmute, off_duty, on_duty or duty.");
     }
   }
 
@@ -146,6 +152,42 @@ public final class Operations {
       Conversation part = device.conversation(message.conversation());
       answerOnceSettled(request, Messages.acknowledge(device, part, message));
     }
+  }
+
+  /** It is begun in its turn, and holds up no other request while it awaits its receipt. */
+  private void answerAlert(
+      PipeRequest request, Function<Message, CompletableFuture<AlertState>> act)
+      throws InterruptedException {
+    CompletableFuture<Answers.Work> begun = new CompletableFuture<>();
+    var _ =
+        answers
+            .serve(request, inTurn, () -> begun.complete(begin(request, act)))
+            .whenComplete((_, _) -> begun.complete(() -> {}));
+    var _ = answers.serve(request, Thread::startVirtualThread, () -> begun.get().run());
+  }
+
+  private Answers.Work begin(
+      PipeRequest request, Function<Message, CompletableFuture<AlertState>> act)
+      throws InterruptedException, ExecutionException {
+    Message alert = messageIn(request);
+    CompletableFuture<AlertState> work = act.apply(alert);
+    return () -> {
+      Optional<AlertState> outcome = Alerting.outcomeOf(action, work);
+      answers.answer(request, "alert", Alerting.json(alert, outcome, device.user()));
+      if (outcome.isEmpty()) {
+        answers.alsoAwait(work::isDone);
+        var _ =
+            work.whenCompleteAsync(
+                (state, failure) -> {
+                  if (failure == null) {
+                    answers.answer(request, "alert", Alerting.json(alert, state, device.user()));
+                  } else {
+                    answers.error(request.ref(), action.explain(failure));
+                  }
+                },
+                Thread::startVirtualThread);
+      }
+    };
   }
 
   private void save(PipeRequest request)

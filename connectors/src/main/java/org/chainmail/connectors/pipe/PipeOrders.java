@@ -19,7 +19,6 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Condition;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Sight;
@@ -62,8 +61,7 @@ final class PipeOrders {
     Optional<Path> file = Optional.ofNullable(request.file()).map(TypedPaths::parse);
     Deed.Say say =
         Messages.say(
-            Content.of(required(request.text(), "text"))
-                .mentioning(PipeRequest.users(request.mention())),
+            request.words(),
             request.about(),
             request.urgent(),
             request.reply(),

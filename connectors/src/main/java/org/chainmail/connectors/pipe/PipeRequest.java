@@ -16,10 +16,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.common.base.Strings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
+import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Messages;
 import org.chainmail.device.queue.Address;
@@ -37,6 +40,9 @@ record PipeRequest(
     @Nullable String text,
     @Nullable String id,
     boolean urgent,
+    boolean alert,
+    @Nullable String then,
+    @Nullable Long after,
     boolean strict,
     boolean feed,
     @Nullable Long seen,
@@ -163,6 +169,16 @@ record PipeRequest(
     return logins == null
         ? List.of()
         : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
+  }
+
+  Content words() {
+    if (!alert && (then != null || after != null)) {
+      throw new CommandFailure("\"then\" and \"after\" are for an \"alert\".");
+    }
+    Content words = Content.of(required(text, "text")).mentioning(users(mention));
+    return alert
+        ? words.asAlert(Alerting.terms(after == null ? null : Duration.ofSeconds(after), then))
+        : words;
   }
 
   Optional<Patient> about() {

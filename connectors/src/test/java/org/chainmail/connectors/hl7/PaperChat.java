@@ -10,11 +10,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Alert;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OtherReport;
 import org.chainmail.client.content.Patient;
 import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 
 /** Wards in memory. With a source of mishaps it refuses, delays and crashes at any step. */
 final class PaperChat implements Chat {
@@ -79,6 +81,16 @@ final class PaperChat implements Chat {
       var _ = strikes(3) ? refused.add(sent.id) : saved.add(sent);
     }
     pending.clear();
+  }
+
+  @Override
+  public Optional<Alert> alert() {
+    return Optional.of(Alert.USUAL);
+  }
+
+  @Override
+  public Optional<UserId> takerOf(Post post) {
+    return Optional.empty();
   }
 
   @Override

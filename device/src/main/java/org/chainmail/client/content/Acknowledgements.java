@@ -96,7 +96,7 @@ public record Acknowledgements(
   }
 
   /** The answers are in order. */
-  private static Map<UserId, Message> firstOfEach(Message urgent, Collection<Message> answers) {
+  static Map<UserId, Message> firstOfEach(Message urgent, Collection<Message> answers) {
     Map<UserId, Message> first = new LinkedHashMap<>();
     answers.stream()
         .filter(answer -> !answer.author().equals(urgent.author()))

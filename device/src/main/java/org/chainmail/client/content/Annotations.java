@@ -62,6 +62,10 @@ public final class Annotations {
   private Optional<Duty> duty = Optional.empty();
   private List<SendId> backupsUnsent = List.of();
   private Set<UserId> services = Set.of();
+  private long nowMillis;
+
+  /** Any of them may take an alert. */
+  private final Set<Place> locked = new HashSet<>();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
@@ -84,8 +88,7 @@ public final class Annotations {
     } else if (content.urgent() || content.version().isPresent()) {
       mayBeUrgent.put(message.index(), message);
     }
-    markWhatItLists(message);
-    corrections.add(message);
+    takeIn(message);
   }
 
   /** Who was a member when decides who owes an answer. A records keeper never does. */
@@ -113,6 +116,13 @@ public final class Annotations {
         message.content().flatMap(Content::cites).filter(_ -> !message.disowned()).orElse(null);
     if (cited != null && cited.kind().isRemark()) {
       remarks.put(cited, message);
+    }
+    takeIn(message);
+  }
+
+  private void takeIn(Message message) {
+    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+      locked.add(Place.of(message));
     }
     markWhatItLists(message);
     corrections.add(message);
@@ -155,11 +165,12 @@ public final class Annotations {
 
   /**
    * Whether a call from an index on corrects one that is no later than an entry. That entry may
-   * then say that the call had gone on to the backup, or been answered.
+   * then say that the call had gone on to the backup, or been answered or taken.
    */
-  public synchronized boolean hasCallBegunBy(Place entry, long since) {
+  public synchronized boolean hasCallBegunBy(Place entry, long since, boolean isWithRole) {
     return mayBeUrgent.tailMap(since).values().stream()
-        .anyMatch(message -> corrections.mayBeginBy(message, entry) && isUrgent(message));
+        .filter(message -> corrections.mayBeginBy(message, entry) && isUrgent(message))
+        .anyMatch(message -> isWithRole || termsOf(message).isPresent() || withdrawsAlert(message));
   }
 
   /** See {@link Corrections#hasUrgentVersion}. */
@@ -221,6 +232,11 @@ public final class Annotations {
     this.duty = duty;
     this.members = members;
     this.oldThrough = oldThrough;
+  }
+
+  /** The hospital's, by which an alert's time runs out. */
+  public synchronized void setTime(long millis) {
+    nowMillis = millis;
   }
 
   public synchronized boolean mayHoldCall() {
@@ -308,6 +324,9 @@ public final class Annotations {
     if (!isUrgent(message)) {
       return CallState.ended(Acknowledgements.NONE);
     }
+    if (isOfAlert(message)) {
+      return callOnAnyone(message);
+    }
     if (successorOf(message).isPresent()) {
       return CallState.ended(
           Acknowledgements.ofAnyOne(message, answersTo(message), List.of(), List.of(), Set.of()));
@@ -316,7 +335,111 @@ public final class Annotations {
     return isCalledOff(message) ? CallState.ended(call.answers().calledOff()) : call;
   }
 
+  private CallState callOnAnyone(Message message) {
+    Optional<AlertState> alert = alertOf(message);
+    boolean stands = successorOf(message).isEmpty();
+    List<UserId> readers =
+        answerers(message).stream()
+            .filter(it -> stands && it.lasts() && !it.user().equals(message.author()))
+            .map(Tenure::user)
+            .toList();
+    List<UserId> earlierTakers =
+        Stream.concat(
+                alert.stream().flatMap(it -> it.terms().earlierTakers().stream()),
+                earlierVersions(message)
+                    .flatMap(version -> alertOf(version).flatMap(AlertState::taking).stream())
+                    .map(AlertState.Taking::user))
+            .filter(_ -> !isCalledOff(message))
+            .toList();
+    return CallState.ofAlert(message, alert, answersTo(message), readers, earlierTakers);
+  }
+
+  /** Whether it is an alert, or withdraws one. */
+  public synchronized boolean isOfAlert(Message message) {
+    return termsOf(message).isPresent() || withdrawsAlert(message);
+  }
+
+  private boolean withdrawsAlert(Message message) {
+    return message.content().filter(Content::isWithdrawn).isPresent()
+        && predecessorOf(message).flatMap(this::termsOf).isPresent();
+  }
+
+  private Optional<Alert> termsOf(Message message) {
+    // A version that has been withdrawn may be given as it is shown, with nothing in it.
+    return asRecorded(message)
+        .content()
+        .flatMap(Content::alert)
+        .or(() -> message.payload().flatMap(Content::in).flatMap(Content::alert))
+        .filter(_ -> duty.isEmpty() && !message.disowned());
+  }
+
+  /** Empty unless it is an alert. */
+  public synchronized Optional<AlertState> alertOf(Message message) {
+    Optional<AlertState> state =
+        termsOf(message).map(terms -> alertSince(message, terms, waitingSince(message)));
+    if (state.isPresent() && successorOf(message).isPresent()) {
+      return state.map(it -> it.at(AlertState.Stage.REPLACED));
+    }
+    return state.map(
+        it ->
+            it.taking().filter(won -> isLockedBetween(message, won.remark())).isPresent()
+                ? it.at(AlertState.Stage.UNDECIDED)
+                : it);
+  }
+
+  /** A correction starts no patience again, unless the version before it was taken. */
+  private long waitingSince(Message alert) {
+    long since = alert.newsSinceMillis();
+    for (Message version : earlierVersions(alert).toList()) {
+      AlertState before =
+          termsOf(version)
+              .map(it -> alertSince(version, it, version.newsSinceMillis()))
+              .orElse(null);
+      if (before == null || !before.isOpen()) {
+        break;
+      }
+      since = Math.min(since, before.sinceMillis());
+      if (before.givenBack().isPresent()) {
+        break;
+      }
+    }
+    return since;
+  }
+
+  private AlertState alertSince(Message alert, Alert terms, long sinceMillis) {
+    List<Message> said =
+        remarksOn(
+            alert,
+            Citation.Kind.TAKEN,
+            Citation.Kind.GIVEN_BACK,
+            Citation.Kind.ESCALATED,
+            Citation.Kind.ACKNOWLEDGEMENT);
+    return AlertState.of(alert, terms, said, sinceMillis, nowMillis);
+  }
+
+  private boolean isLockedBetween(Message first, Message last) {
+    return locked.stream()
+        .anyMatch(it -> later.isAfter(it, Place.of(first)) && later.isAfter(Place.of(last), it));
+  }
+
+  /** The newest first. */
+  public synchronized Stream<Message> earlierVersions(Message message) {
+    return Stream.iterate(
+            predecessorOf(message), Optional::isPresent, it -> it.flatMap(this::predecessorOf))
+        .map(Optional::orElseThrow);
+  }
+
   private CallState callOnEach(Message message) {
+    return callByName(
+        Acknowledgements.of(
+            message,
+            answersTo(message),
+            answerers(message),
+            message.index() > oldThrough,
+            answer -> later.positionOf(Place.of(answer))));
+  }
+
+  private List<Tenure> answerers(Message message) {
     List<Tenure> all =
         duty.isPresent()
             ? Tenure.all(Maps.filterValues(later.present(members), Access.Member::admin), List.of())
@@ -324,21 +447,14 @@ public final class Annotations {
     // Nobody can phone a program. One is awaited only where no person could answer.
     List<Tenure> people = all.stream().filter(it -> !services.contains(it.user())).toList();
     boolean reachesPeople = people.stream().anyMatch(it -> !it.user().equals(message.author()));
-    Acknowledgements answers =
-        Acknowledgements.of(
-            message,
-            answersTo(message),
-            reachesPeople ? people : all,
-            message.index() > oldThrough,
-            answer -> later.positionOf(Place.of(answer)));
-    return callByName(answers);
+    return reachesPeople ? people : all;
   }
 
   private static CallState callByName(Acknowledgements answers) {
     List<UserId> owing = answers.outstanding();
     return owing.isEmpty() && !answers.given().isEmpty()
         ? CallState.ended(answers)
-        : new CallState(answers, owing, owing, Optional.empty(), false, false);
+        : new CallState(answers, owing, owing, Optional.empty(), false, false, Optional.empty());
   }
 
   private CallState callOn(Duty role, Message message) {
@@ -364,24 +480,27 @@ public final class Annotations {
         owing.stream().filter(bound::contains).toList(),
         Optional.of(role.role()),
         escalated,
-        false);
+        false,
+        Optional.empty());
   }
 
   /** They may be acting on words that no longer stand, whoever holds the role now. */
   private List<UserId> takersOfEarlierVersions(Message call) {
     Set<UserId> takers = new HashSet<>();
-    for (Optional<Message> version = predecessorOf(call);
-        version.isPresent();
-        version = predecessorOf(version.get())) {
-      answersTo(version.get()).forEach(answer -> takers.add(answer.author()));
-    }
+    earlierVersions(call)
+        .forEach(version -> answersTo(version).forEach(answer -> takers.add(answer.author())));
     takers.remove(call.author());
     return List.copyOf(takers);
   }
 
   /** In order, with any of its author's. */
   private List<Message> answersTo(Message call) {
-    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
+    return remarksOn(call, Citation.Kind.ACKNOWLEDGEMENT);
+  }
+
+  private List<Message> remarksOn(Message call, Citation.Kind... kinds) {
+    return Stream.of(kinds)
+        .flatMap(kind -> remarks.get(Citation.of(kind, call)).stream())
         .sorted(Comparator.comparingLong(answer -> later.positionOf(Place.of(answer))))
         .toList();
   }
@@ -416,7 +535,8 @@ public final class Annotations {
 
   /** Whether its author acknowledged it, having reached people in another way. It is no answer. */
   public synchronized boolean isSettledByAuthor(Message call) {
-    return answersTo(call).stream().anyMatch(answer -> answer.author().equals(call.author()));
+    return termsOf(call).isEmpty()
+        && answersTo(call).stream().anyMatch(answer -> answer.author().equals(call.author()));
   }
 
   /** A program that acknowledges all that it reads must not thereby end its own calls. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +91,11 @@ public sealed interface Caution {
         && !message.cameAtOnce()) {
       all.add(Plain.DATE_UNCHECKED);
     }
-    Acknowledgements answers = annotations.acknowledgementsOf(message);
-    if (answers.expected() > 0) {
-      all.add(new Tally(answers, annotations.awaitsEveryone(message)));
+    CallState call = annotations.callOf(message);
+    if (call.alert().isPresent()) {
+      all.add(new OfAlert(call.alert().get(), call.bound()));
+    } else if (call.answers().expected() > 0) {
+      all.add(new Tally(call.answers(), annotations.awaitsEveryone(message)));
     }
     if (annotations.isEscalated(message)) {
       all.add(Plain.ESCALATED);
@@ -375,6 +378,22 @@ public sealed interface Caution {
     @Override
     public Map<String, Long> fields() {
       return Map.of("overtaken_by", by);
+    }
+  }
+
+  /** The bound took an earlier version, and have yet to answer this one. */
+  record OfAlert(AlertState state, List<UserId> bound) implements Drawn {
+    @Override
+    public String phrase(LongFunction<String> time) {
+      String silent = String.join(", ", bound.stream().map(UserId::name).toList());
+      return "alert: "
+          + state.describe()
+          + (bound.isEmpty() ? "" : "; not acknowledged by " + silent + ", who took it before");
+    }
+
+    @Override
+    public Map<String, Map<String, @Nullable Object>> fields() {
+      return Map.of("alert", state.fields());
     }
   }
 

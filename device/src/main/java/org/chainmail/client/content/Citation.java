@@ -23,8 +23,12 @@ public record Citation(Kind kind, long index, Hash hash) {
      * Its author's word that the original had no receipt when it expired. It may have landed late.
      */
     EXPIRED,
-    /** Nobody on call has acknowledged the original in time, so it goes on to the backup. */
-    ESCALATED;
+    /** Nobody has answered the original in time, so it goes on to a backup, or an alert's role. */
+    ESCALATED,
+    /** "I'll take it", of an {@link Alert}. The first in the ward's order wins. */
+    TAKEN,
+    /** An alert's taker opens it to the others again. */
+    GIVEN_BACK;
 
     boolean isRemark() {
       return this != REPLY && this != CORRECTION;

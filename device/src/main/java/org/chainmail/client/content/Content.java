@@ -113,6 +113,16 @@ public record Content(
     return new Content(text, true, cites, file, version.map(Version::choosingUrgency), extensions);
   }
 
+  /** Urgent until one reader takes it. It can be sent once the hospital is at level 4. */
+  public Content asAlert(Alert terms) {
+    return asUrgent().with(terms.toExtension());
+  }
+
+  /** In a conversation with a role these count for nothing, since one answer settles any call. */
+  public Optional<Alert> alert() {
+    return urgent ? Alert.in(this) : Optional.empty();
+  }
+
   public Content citing(Citation citation) {
     return new Content(text, urgent, Optional.of(citation), file, Optional.empty(), extensions);
   }
@@ -311,6 +321,14 @@ public record Content(
     return cites.isPresent() && cites.get().kind() == Citation.Kind.ACKNOWLEDGEMENT;
   }
 
+  /** Whether a person gives it as their answer to a call, and so must see what becomes of it. */
+  public boolean isAnswer() {
+    return isAcknowledgement()
+        || cites
+            .filter(it -> it.kind() == Citation.Kind.TAKEN || it.kind() == Citation.Kind.GIVEN_BACK)
+            .isPresent();
+  }
+
   /** Whether it only marks the message that it cites, as an acknowledgement does. */
   public boolean isRemark() {
     return cites.isPresent() && cites.get().kind().isRemark();
@@ -361,6 +379,8 @@ public record Content(
       case CANCELLED -> "had tried to cancel";
       case EXPIRED -> "had given up on";
       case ESCALATED -> "calls the backup to";
+      case TAKEN -> "offers to take";
+      case GIVEN_BACK -> "gives back";
     };
   }
 
@@ -368,6 +388,11 @@ public record Content(
   @Override
   public String toString() {
     return "content of " + text.length() + " characters";
+  }
+
+  /** Costs nothing for plain text. */
+  public static boolean isAlert(Payload payload) {
+    return Posts.isPost(payload) && in(payload).flatMap(Content::alert).isPresent();
   }
 
   public static boolean isUrgent(Payload payload) {

@@ -16,6 +16,8 @@ public record Reached(UserId user, Stage stage, boolean paged, boolean unconfirm
      * push for one.
      */
     NOT_WOKEN("could not be woken"),
+    /** An alert does not call them. */
+    OFF_DUTY("off duty, so not called"),
     CALLING("not reached yet"),
     DEVICE("reached a device"),
     READ("read"),

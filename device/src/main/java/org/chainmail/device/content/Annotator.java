@@ -159,7 +159,8 @@ final class Annotator {
 
   /**
    * Reads a page further back, if a correction from an index on may have landed after a version
-   * that was written later, or continues a call on a role. False if none is needed, or can be had.
+   * that was written later, or continues an alert or a call on a role. False if none is needed, or
+   * can be had.
    *
    * @param fetches whether to ask the source for what the device lacks
    */
@@ -187,7 +188,7 @@ final class Annotator {
   private boolean isNeeded(Place entry, long since) {
     Summary own = parts.own().summary;
     return annotations.needs(entry, new Place(own.id(), since))
-        || (own.duty().isPresent() && annotations.hasCallBegunBy(entry, since));
+        || annotations.hasCallBegunBy(entry, since, own.duty().isPresent());
   }
 
   private void read(Part part, long from, long through, Consumer<Item> taker) {

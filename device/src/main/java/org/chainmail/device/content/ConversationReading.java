@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
@@ -89,12 +90,12 @@ public class ConversationReading {
    * delays none.
    */
   public Annotations annotationsSince(long index, Summary summary) {
-    long earliestMillis = source.time().earliestMillis();
+    DeviceTime time = source.time();
     unfetchedLaterParts(summary).forEach(this::fetchWhole);
     while (true) {
       synchronized (this) {
         if (!readTowards(index, summary)) {
-          return annotations(summary, earliestMillis);
+          return annotations(summary, time);
         }
       }
     }
@@ -167,7 +168,8 @@ public class ConversationReading {
    */
   public synchronized Overview overview(Summary summary) {
     ReadMark mark = source.readMark();
-    long earliestMillis = source.time().earliestMillis();
+    DeviceTime time = source.time();
+    long earliestMillis = time.earliestMillis();
     Spans settled =
         mark.seen().plus(beforeAdmission(summary)).plus(Spans.of(0, mark.setAside() - 1));
     LongPredicate needsMore =
@@ -191,7 +193,7 @@ public class ConversationReading {
             annotator.recent().mentionsIn(spans),
             spans,
             Math.max(0, unchecked)),
-        annotations(summary, earliestMillis));
+        annotations(summary, time));
   }
 
   /** Records that these entries have been before the user's eyes. True if that is news. */
@@ -343,8 +345,10 @@ public class ConversationReading {
         part.members(), user -> !part.unconfirmed().contains(user) && !part.isOnlyKeeper(user));
   }
 
-  private Annotations annotations(Summary summary, long earliestMillis) {
+  private Annotations annotations(Summary summary, DeviceTime time) {
+    long earliestMillis = time.earliestMillis();
     annotator.takeServices();
+    annotator.annotations().setTime(time.hospitalMillis());
     annotator
         .annotations()
         .setLaterParts(

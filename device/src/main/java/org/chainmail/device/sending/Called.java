@@ -39,8 +39,9 @@ public record Called(UserId author, Access access, Optional<Duty> duty) {
   }
 
   /** For an urgent message that is about to leave. */
-  public Wake.Armed armed(SendId send) {
+  public Wake.Armed armed(SendId send, boolean isAlert) {
     return Wake.Armed.newBuilder()
+        .setAlert(isAlert && duty.isEmpty())
         .setSend(Protos.bytes(Wakes.nameOf(send)))
         .addAllUsers(users().stream().map(UserId::name).toList())
         .setRole(roleCalled().map(UserId::name).orElse(""))

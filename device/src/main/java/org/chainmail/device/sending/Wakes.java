@@ -173,7 +173,9 @@ public final class Wakes {
   public boolean hasUntakenCalls() {
     Due due = due(store);
     return !due.users.isEmpty()
-        || due.calls.stream().anyMatch(it -> it.getStage() == Wake.Call.Stage.OPENED);
+        || due.calls.stream().anyMatch(it -> it.getStage() == Wake.Call.Stage.OPENED)
+        || due.more.stream()
+            .anyMatch(it -> it.getSummonsesCount() > 0 && it.getSummonses(0).hasAlert());
   }
 
   /** Once the authority has been asked about everyone, whatever it answered. */
@@ -306,6 +308,10 @@ public final class Wakes {
 
   public static boolean isUrgent(Outgoing send) {
     return send.intent() instanceof Outgoing.Post post && Content.isUrgent(post.payload());
+  }
+
+  public static boolean isAlert(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post && Content.isAlert(post.payload());
   }
 
   /** A correction is also urgent if a version was which its device did not know of. */

@@ -19,7 +19,11 @@ class DisasterWard extends RestorableWard {
   final SimulatedRelay relay = site.relay();
 
   DisasterWard() {
-    super(1);
+    this(1);
+  }
+
+  DisasterWard(long seed) {
+    super(seed);
   }
 
   /** Every node comes back with the backup. The authority has yet to announce it. */

@@ -60,6 +60,7 @@ import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.authority.Timetable;
+import org.chainmail.wire.authority.Unwakeable;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.TlsCredentials;
 import org.chainmail.wire.identity.TlsKeys;
@@ -282,6 +283,10 @@ public final class AuthorityClient implements AutoCloseable {
   /** When each role that has shifts is covered. */
   public List<Timetable> timetables() throws IOException {
     return ask(AuthorityRequest.newBuilder().setTimetables(true)).getTimetables().getRolesList();
+  }
+
+  public List<Unwakeable.Person> unwakeable() throws IOException {
+    return ask(AuthorityRequest.newBuilder().setUnwakeable(true)).getUnwakeable().getPeopleList();
   }
 
   /** Members' devices then seat the keeper in each ward, and if asked in each chat of two. */

@@ -237,6 +237,10 @@ public final class SimulatedPaging implements Summoner.Means {
     summoner.repeatUnsettled(sender, send, users, Optional.empty());
   }
 
+  public void callUnsettledAlert(UserId sender, Hash send, List<UserId> users) throws IOException {
+    summoner.callUnsettledAlert(sender, send, users);
+  }
+
   /** The messages for which a user is being called. */
   public List<Hash> calling(UserId user) {
     return summoner.calling(user).getOpenList().stream()
@@ -257,6 +261,11 @@ public final class SimulatedPaging implements Summoner.Means {
   @Override
   public void wakeAgain(UserId caller, List<UserId> users) {
     calledAgain.addAll(users);
+  }
+
+  @Override
+  public List<UserId> sparedAmong(List<UserId> called) {
+    return attention.sparedAmong(called);
   }
 
   @Override

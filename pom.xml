@@ -22,6 +22,7 @@
     <module>device</module>
     <module>client</module>
     <module>authority</module>
+    <module>scim</module>
     <module>witness</module>
     <module>relay</module>
     <module>page</module>
@@ -119,6 +120,11 @@
         <groupId>com.grack</groupId>
         <artifactId>nanojson</artifactId>
         <version>1.10</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-scim</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.chainmail</groupId>

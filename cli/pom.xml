@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-scim</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-cluster</artifactId>
     </dependency>
     <dependency>

@@ -182,7 +182,9 @@ final class Desk {
       }
       case PROVISION, CHANGE_GROUP -> change(request, peer, () -> provided(request, peer));
       case FIND_PROFILES, FIND_GROUPS -> {
-        refuseIfBehind(peer); // A provider or a ward would act on what is missing.
+        // After a restore, a provider or a ward would act on what is missing.
+        copies.requireFollowed();
+        refuseIfBehind(peer);
         yield provided(request, peer);
       }
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());

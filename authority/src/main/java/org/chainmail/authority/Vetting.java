@@ -12,7 +12,7 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 
 /** What the authority will not put its name to. */
-final class Vetting {
+public final class Vetting {
   private static final int DISPLAY_NAME_BYTES = 255;
 
   private Vetting() {}
@@ -30,11 +30,11 @@ final class Vetting {
   }
 
   /** A display name is shown beside every message, so it may not reorder or hide other text. */
-  static void checkDisplayName(UserId user, String name) throws AuthorityRefusal {
+  public static void checkDisplayName(UserId user, String name) throws AuthorityRefusal {
     checkDisplayName(user.toString(), name);
   }
 
-  static void checkDisplayName(String owner, String name) throws AuthorityRefusal {
+  public static void checkDisplayName(String owner, String name) throws AuthorityRefusal {
     if (name.getBytes(StandardCharsets.UTF_8).length > DISPLAY_NAME_BYTES) {
       throw new AuthorityRefusal(
           "the name of " + owner + " is over " + DISPLAY_NAME_BYTES + " bytes");
@@ -45,7 +45,7 @@ final class Vetting {
   }
 
   /** Two such names may be one role's or two, and a wrong guess gives one's calls to the other. */
-  static void checkSpelling(String role, String known) throws AuthorityRefusal {
+  public static void checkSpelling(String role, String known) throws AuthorityRefusal {
     if (!Names.sameLetters(role, known)) {
       throw new AuthorityRefusal(
           "\"%s\" differs from the role \"%s\" only in its accents. Spell it as that is, or if it is another role, add a word to its name"

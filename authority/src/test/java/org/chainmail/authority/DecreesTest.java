@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.chainmail.authority.lists.RotaList;
+import org.chainmail.authority.lists.SheetFormat;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Ed25519;

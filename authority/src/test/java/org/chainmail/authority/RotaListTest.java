@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import org.chainmail.authority.lists.RotaList;
+import org.chainmail.authority.lists.SheetFormat;
 import org.chainmail.authority.rota.RotaTimes;
 import org.chainmail.wire.authority.ListRole;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,6 @@
 package org.chainmail.cli;
 
-import com.google.common.net.HostAndPort;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
@@ -12,36 +9,17 @@ import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.identity.Identity;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** An operator's command to a running authority: the one in a cluster's folder, or any other. */
 abstract class AuthorityAction extends Action {
-  @Mixin DirOption dir;
-
-  @Option(
-      names = "--operator",
-      paramLabel = "FOLDER",
-      defaultValue = "${env:CHAINMAIL_OPERATOR}",
-      description = "In place of --dir: an operator's identity. Default: $CHAINMAIL_OPERATOR.")
-  @Nullable Path operator;
-
-  @Option(
-      names = "--at",
-      paramLabel = "HOST:PORT",
-      defaultValue = "${env:CHAINMAIL_AUTHORITY}",
-      split = "\\s*,\\s*",
-      splitSynopsisLabel = ",",
-      description = "With --operator: the authority's hosts. Default: $CHAINMAIL_AUTHORITY.")
-  @Nullable List<HostAndPort> addresses;
+  @Mixin AuthorityOptions target;
 
   abstract int run(AuthorityClient authority) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
-    try (AuthorityClient authority = connect()) {
+    try (AuthorityClient authority = target.connect(this)) {
       return runToAnAnswer(authority);
     } catch (AuthorityRefusal e) {
       if (e.isStored()) {
@@ -75,16 +53,5 @@ abstract class AuthorityAction extends Action {
             .put("role", role)
             .put("subject", certificate.subject())
             .put("name", name));
-  }
-
-  private AuthorityClient connect() throws IOException {
-    if ((operator == null && addresses == null)
-        || spec.commandLine().getParseResult().hasMatchedOption("--dir")) {
-      return dir.open().connectToAuthority();
-    }
-    if (operator == null || addresses == null) {
-      throw misuse("--operator and --at go together.");
-    }
-    return AuthorityClient.connect(Identity.load(operator), addresses);
   }
 }

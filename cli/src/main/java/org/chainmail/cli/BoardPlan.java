@@ -8,7 +8,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.chainmail.authority.StaffList;
+import org.chainmail.authority.lists.StaffList;
 import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.frames.directory.Names;

@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.chainmail.authority.StaffList;
+import org.chainmail.authority.lists.StaffList;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;

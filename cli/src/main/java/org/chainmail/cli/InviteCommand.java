@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import org.chainmail.authority.StaffList;
+import org.chainmail.authority.lists.StaffList;
 import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;

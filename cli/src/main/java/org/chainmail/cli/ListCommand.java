@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.authority.StaffPlan;
+import org.chainmail.authority.lists.StaffPlan;
 import org.chainmail.authority.staff.Logins;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;

@@ -64,6 +64,7 @@ public final class Main {
           AttentionCommands.DutyCommand.class,
           PipeCommand.class,
           Hl7Command.class,
+          SeatCommand.class,
           ChangeCommands.Add.class,
           ChangeCommands.Remove.class,
           ChangeCommands.Leave.class,
@@ -86,6 +87,7 @@ public final class Main {
           PassphraseCommand.class,
           ClusterCommands.class,
           AuthorityCommands.class,
+          ScimCommand.class,
           PageCommands.class,
           ServeCommands.Node.class,
           ServeCommands.RunWitness.class);

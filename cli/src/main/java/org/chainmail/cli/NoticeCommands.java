@@ -9,7 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.authority.StaffList;
+import org.chainmail.authority.lists.StaffList;
 import org.chainmail.client.Device;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;

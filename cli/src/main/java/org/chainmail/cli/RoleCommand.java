@@ -18,7 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.chainmail.authority.RotaList;
+import org.chainmail.authority.lists.RotaList;
 import org.chainmail.authority.rota.RotaTimes;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;

@@ -3,7 +3,7 @@ package org.chainmail.cli;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
-import org.chainmail.authority.SheetFormat;
+import org.chainmail.authority.lists.SheetFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import org.chainmail.authority.StaffList;
+import org.chainmail.authority.lists.StaffList;
 import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;

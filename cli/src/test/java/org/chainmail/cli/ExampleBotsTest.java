@@ -22,8 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The Python examples, with the test in the pipe's place, so that it can give rare outcomes. */
 class ExampleBotsTest {
@@ -212,53 +210,6 @@ class ExampleBotsTest {
   }
 
   @Test
-  void seatingReadsUnicodeOrTheEncodingThatIsNamed() throws IOException {
-    String list = "Staff in January\r\n\r\nlogin;ward\r\nada;Położnictwo\r\n";
-    assertThat(seat(list, POLISH).exitsWith(1).err()).contains("line 4", "--encoding");
-
-    seat(list, POLISH, "--encoding", "cp1250");
-    assertThat(next("found").get("title").asText()).isEqualTo("Położnictwo");
-    bot.kill();
-    seat("\uFEFF" + list, UTF_16LE);
-    assertThat(next("found").get("title").asText()).isEqualTo("Położnictwo");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "ward,login/Ward 7,ada/Ward 7,ben/Ward 8,cleo/,dan | line 5",
-        "login,ward/ada,Ward 7/ben,/cleo,Ward 8/dan, | line 3",
-        "login,ward/ada,Ward 7/ben,ditto | line 3",
-        "login,ward/ada,Ward\0337 | control character",
-        "login,ward,Second ward/ada,Ward 7,Ward 8 | second ward",
-        "login,ward,ward/ada,Ward 7,Ward 8 | 'ward'"
-      })
-  void seatingRefusesASlip(String rows, String named) throws IOException {
-    assertThat(seat(rows.replace('/', '\n'), UTF_8).exitsWith(1).err())
-        .contains("Nothing was changed", named);
-  }
-
-  @Test
-  void seatingTakesAShortListInWhichSomeoneHasNoWardAndSaysSo() throws IOException {
-    seat("login,ward,admin\nada,Ward 7,deputy\nporter,,\n", UTF_8);
-
-    assertThat(seated()).isEqualTo("[\"ada\"]");
-    assertThat(bot.exitsWith(0).err()).contains("line 3", "porter", "deputy");
-  }
-
-  @Test
-  void seatingCanBeToldWhatAnEmptyCellMeans() throws IOException {
-    String list = "ward,login\nWard 7,ada\n,ben\nN/A,porter\n,cook\n";
-    seat(list, UTF_8, "--empty-ward", "above");
-    assertThat(seated()).isEqualTo("[\"ada\",\"ben\"]");
-    bot.exitsWith(0);
-
-    seat(list, UTF_8, "--empty-ward", "none");
-    assertThat(seated()).isEqualTo("[\"ada\"]");
-  }
-
-  @Test
   void aFurtherLineWithNoFlagAndNoNewlineIsNotUrgent() throws IOException {
     postAResultAndItsAmendment();
 
@@ -354,69 +305,6 @@ class ExampleBotsTest {
     assertThat(next("send").get("id")).isNotEqualTo(first.get("id"));
   }
 
-  @Test
-  void seatingRefusesWhatMayBeMergedCells() throws IOException {
-    Files.writeString(
-        folder.resolve("staff"), "ward,login\nWard 7,ada\n,ben\nWard 8,cleo\nWard 7,dan\n");
-
-    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
-
-    assertThat(bot.exitsWith(1).err()).contains("Nothing was changed", "line 3");
-  }
-
-  @Test
-  void seatingKnowsAWardInAnotherCase() throws IOException {
-    Files.writeString(folder.resolve("staff"), "login,ward\ncleo,WARD 7\n");
-    Files.writeString(
-        folder.resolve("state"),
-        "{'Ward 7':{'founding':'f','conversation':'ward','listed':[]}}".replace('\'', '"'));
-
-    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
-
-    assertThat(next("status").get("conversation").asText()).isEqualTo("ward");
-  }
-
-  @Test
-  void seatingChangesNothingIfACellCannotBeALogin() throws IOException {
-    Files.writeString(folder.resolve("staff"), "login,ward\nben,Ward 7\ncleo\u200b,Ward 7\n");
-
-    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
-
-    assertThat(bot.exitsWith(1).err()).contains("Nothing was changed", "line 3");
-  }
-
-  @Test
-  void seatingKnowsAWardWhoseAccentIsStoredOtherwise() throws IOException {
-    Files.writeString(folder.resolve("staff"), "login,ward\ncleo,Pa\u0308diatrie\u200b\n");
-    Files.writeString(
-        folder.resolve("state"),
-        "{'Pädiatrie':{'founding':'f','conversation':'ward','listed':[]}}".replace('\'', '"'));
-
-    start("-c", "import seat_wards as it; it.main('staff', 'state', './launcher')");
-
-    assertThat(next("status").get("conversation").asText()).isEqualTo("ward");
-  }
-
-  @Test
-  void seatingGoesOnPastARemovalThatHasNoOutcome() throws IOException {
-    Files.writeString(folder.resolve("staff"), "login,ward\ncleo,Ward 7\n");
-    Files.writeString(
-        folder.resolve("state"),
-        "{'Ward 7':{'founding':'f','conversation':'ward','listed':['ben']}}".replace('\'', '"'));
-    start(
-        "-c",
-        "import seat_wards as it; it.REMOVAL_SECONDS = 1; it.main('staff', 'state', './launcher')");
-    print(
-        "{'event':'status','ref':%s,'conversation':'ward','members':['ben'],'admins':[]}"
-            .formatted(next("status").get("ref")));
-    assertThat(next("members").has("remove")).isTrue();
-
-    answer(next("members"), SAVED);
-
-    assertThat(bot.exitsWith(1).out()).contains("added cleo");
-    assertThat(Files.readString(folder.resolve("state"))).contains("ben");
-  }
-
   private void postAResultAndItsAmendment() throws IOException {
     Files.writeString(folder.resolve("results"), HIGH + NORMAL);
     startLabBot();
@@ -438,24 +326,6 @@ class ExampleBotsTest {
 
   private void startLabBot(String... options) throws IOException {
     startExample("lab_bot.py", options, "ward", "results", "position", "./launcher");
-  }
-
-  private Typed seat(String list, Charset encoding, String... options) throws IOException {
-    Files.deleteIfExists(folder.resolve("state"));
-    Files.writeString(folder.resolve("staff"), list, encoding);
-    startExample("seat_wards.py", options, "staff", "state", "./launcher");
-    return bot;
-  }
-
-  /** Who is added to the one ward that is founded. */
-  private String seated() throws IOException {
-    answer(next("found"), SAVED + ",'conversation':'ward'");
-    print(
-        "{'event':'status','ref':%s,'conversation':'ward','members':[],'admins':[]}"
-            .formatted(next("status").get("ref")));
-    JsonNode change = next("members");
-    answer(change, SAVED);
-    return change.get("add").toString();
   }
 
   private void startExample(String name, String[] options, String... words) throws IOException {

@@ -40,6 +40,7 @@ class ModuleRulesTest {
           "client",
           "examples",
           "authority",
+          "scim",
           "witness",
           "relay",
           "page",
@@ -59,6 +60,7 @@ class ModuleRulesTest {
               "bucket",
               "consensus",
               "authority",
+              "scim",
               "witness",
               "relay"));
 

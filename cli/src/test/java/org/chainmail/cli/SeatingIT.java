@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.connectors.operations.Exit;
@@ -17,12 +17,11 @@ import org.junit.jupiter.api.Test;
 /** Wards are founded and seated from a list, by commands and by a program. */
 @Tag("release")
 class SeatingIT extends SharedWard {
-  private static final String SEAT_WARDS =
-      Path.of("../examples/seat_wards.py").toAbsolutePath().toString();
 
   @BeforeAll
   static void enroll() {
     ward.enroll("ann", "bob", "cy", "seater", "o'brien");
+    ward.onCluster("authority", "service", "seater").succeeds();
   }
 
   @Test
@@ -89,7 +88,7 @@ class SeatingIT extends SharedWard {
   }
 
   @Test
-  void theExampleFollowsTheListAndLeavesWhatAnAdminDidByHand() throws IOException {
+  void theServiceFollowsTheListAndLeavesWhatAnAdminDidByHand() throws IOException {
     assertThat(
             seat("ann;Ward 1;yes", "bob;Ward 1;", "typo;Ward 1;", "bob;Ward 2;")
                 .exitsWith(Exit.ERROR)
@@ -107,28 +106,28 @@ class SeatingIT extends SharedWard {
   }
 
   @Test
-  void theExampleKnowsACurlyApostropheAndRefusesAShiftedRow() throws IOException {
+  void theServiceKnowsACurlyApostropheAndRefusesAShiftedRow() throws IOException {
     seat("ann;Ward 3;", "o’brien;Ward 3;").succeeds();
 
     assertThat(seat("ann;MD;Ward 3;").exitsWith(Exit.ERROR).err())
-        .contains("line 2 has more cells");
+        .contains("line 2: it has more cells");
     assertThat(seat("ann;Ward 3;").succeeds().out().lines())
         .containsExactly("Ward 3: removed o'brien");
   }
 
   @Test
-  void theExampleRemovesNobodyForASlipInTheList() throws IOException {
+  void theServiceRemovesNobodyForASlipInTheList() throws IOException {
     seat("ann;Ward 4;", "bob;Ward 4;", "cy;Ward 4;").succeeds();
 
     assertThat(seat("ann;Ward 4;\"", "bob;Ward 4;", "cy;Ward 4;\"").exitsWith(Exit.ERROR).err())
         .contains("line 4", "quote");
     assertThat(seat("ann;Ward 4;", "bob,Ward 4,", "cy;Ward 4;").exitsWith(Exit.ERROR).err())
-        .contains("line 3 has too few cells");
+        .contains("line 3: it has too few cells");
     assertThat(seat("ann;Ward 4;", "bob;ward 4;", "cy;Ward 4;").exitsWith(Exit.ERROR).err())
         .contains("'Ward 4'", "'ward 4'");
     for (String half : List.of("bob;;", ";Ward 4;")) {
       assertThat(seat("ann;Ward 4;", half, "cy;Ward 4;").exitsWith(Exit.ERROR).err())
-          .contains("line 3 is half empty");
+          .contains("Ward 4: a row is half empty, so these stay: bob");
     }
     assertThat(
             seat("ann;Ward 4", "porter;;", "", "bob;Ward 4;\"on\nleave\"", "cy;Ward 4;")
@@ -155,9 +154,34 @@ class SeatingIT extends SharedWard {
     assertThat(Ward.texts(ward.read("ann", titled))).containsExactly("[urgent] early");
   }
 
+  @Test
+  void theServiceIsToldWhatMergedCellsMeanAndRunsOnlyAsAService() throws IOException {
+    Files.writeString(folder.resolve("merged.csv"), "ward,login\nWard 5,ann\n,bob\n");
+    String[] seat = {
+      "seat",
+      "--csv=merged.csv",
+      "--state=merged.json",
+      "--once",
+      "--empty-ward=above",
+      "--dir=" + ward.dir()
+    };
+
+    assertThat(ward.as("ann", seat).exitsWith(Exit.ERROR).err()).contains("authority service ann");
+    assertThat(
+            ward.type(
+                    ObjectArrays.concat(
+                        seat,
+                        new String[] {"--home=" + ward.home("seater"), Ward.WAIT},
+                        String.class))
+                .succeeds()
+                .out())
+        .contains("Ward 5: added ann, bob");
+  }
+
   private static Typed seat(String... rows) throws IOException {
     Files.writeString(folder.resolve("staff.csv"), "Login;Ward;Admin\n" + String.join("\n", rows));
-    return ward.bot("seater", "python3", SEAT_WARDS, "staff.csv", "wards.json");
+    return ward.as(
+        "seater", "seat", "--csv=staff.csv", "--state=wards.json", "--once", "--dir=" + ward.dir());
   }
 
   private static List<JsonNode> pipe(String... requests) {

@@ -37,6 +37,12 @@ class StaffTourIT {
         this::publishThePage,
         this::createAnotherHospital);
     replaceTheKey();
+    tour.exits(Exit.USAGE, "seat --groups P --state F --shared http://localhost/", "of its own");
+    tour.leaveTo(
+        ScimIT.class,
+        "scim --port 0 --tokens F --tls-certificate F --tls-key F --operator F --at H:1",
+        "seat --groups P --state F --home F --operator F --at H:1");
+    tour.leaveTo(SeatingIT.class, "seat --csv F --state F --once --empty-ward above --home F");
 
     assertThat(tour.leftOut()).as("run by nothing").isEmpty();
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.FindProvided;
@@ -31,6 +32,7 @@ public final class Groups {
   private final Map<String, Group> byId = new TreeMap<>();
   private final SetMultimap<String, String> idsByName = HashMultimap.create();
   private final SetMultimap<String, String> members = TreeMultimap.create();
+  private long serial;
 
   private static String key(String name) {
     return name.toLowerCase(Locale.ROOT);
@@ -40,20 +42,26 @@ public final class Groups {
     return Optional.ofNullable(byId.get(id));
   }
 
-  Provided.Builder find(FindProvided asked) {
+  Provided.Builder find(FindProvided asked, Predicate<String> hasLeft) {
     Collection<Group> found =
         switch (asked.getKeyCase()) {
           case ID -> find(asked.getId()).stream().toList();
           case NAME -> named(asked.getName()).toList();
-          case OTHER_KEY -> List.of();
+          case OTHER_KEY ->
+              byId.values().stream()
+                  .filter(it -> it.getExternalId().equals(asked.getOtherKey()))
+                  .toList();
           case KEY_NOT_SET -> byId.values();
         };
-    Provided.Builder page = Provided.newBuilder().setTotal(found.size());
+    Provided.Builder page = Provided.newBuilder().setTotal(found.size()).setGroupsSerial(serial);
+    Predicate<String> isShown = user -> !(asked.getWithoutLeavers() && hasLeft.test(user));
     long bytes = 0;
     for (Group group : ProvisioningDesk.page(found, asked)) {
       Group whole =
           asked.getWithMembers()
-              ? group.toBuilder().addAllMembers(members.get(group.getId())).build()
+              ? group.toBuilder()
+                  .addAllMembers(members.get(group.getId()).stream().filter(isShown).toList())
+                  .build()
               : group;
       bytes += whole.getSerializedSize();
       if (bytes > PAGE_BYTES && page.getGroupsCount() > 0) {
@@ -113,6 +121,9 @@ public final class Groups {
   }
 
   public void apply(DirectoryChange record) {
+    if (record.hasGroup() || record.getReturnedCount() > 0) {
+      serial = Math.max(serial + 1, record.getSerial());
+    }
     GroupChange change = record.getGroup();
     String id = change.getId();
     Optional<Group> before = find(id);

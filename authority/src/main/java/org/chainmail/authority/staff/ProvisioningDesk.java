@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.FindProvided;
 import org.chainmail.wire.authority.Group;
@@ -35,7 +36,10 @@ public final class ProvisioningDesk {
                 List.of(new Provisioner(books, disablings).take(request.getProvision(), isRepeat)));
         case FIND_PROFILES -> find(request.getFindProfiles());
         case CHANGE_GROUP -> change(request.getChangeGroup(), isRepeat);
-        case FIND_GROUPS -> books.groups().find(request.getFindGroups());
+        case FIND_GROUPS ->
+            books
+                .groups()
+                .find(request.getFindGroups(), user -> books.directory().hasLeft(new UserId(user)));
         default ->
             throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
       };

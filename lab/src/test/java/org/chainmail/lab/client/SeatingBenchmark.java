@@ -18,8 +18,8 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 
 /**
- * Times {@code examples/seat_wards.py} on a real cluster of three nodes, from a checkout. Its
- * arguments are an empty folder, the number of wards, and the number of people in each.
+ * Times {@code chainmail seat} on a real cluster of three nodes, from a checkout. Its arguments are
+ * an empty folder, the number of wards, and the number of people in each.
  */
 final class SeatingBenchmark {
   private SeatingBenchmark() {}
@@ -42,6 +42,10 @@ final class SeatingBenchmark {
                   .mapToObj(n -> staff.get(n % staff.size()))
                   .toList());
       Path home = hospital.enrol("wards");
+      hospital
+          .authority
+          .draft(List.of(Order.newBuilder().setUser("wards").setService(true).build()))
+          .apply();
 
       Path first = list(hospital.folder.resolve("first.csv"), staff, n -> n % wards);
       Path second =
@@ -54,7 +58,7 @@ final class SeatingBenchmark {
     System.exit(0);
   }
 
-  /** One member of each ward, who has nobody to ask once the example has ended. */
+  /** One member of each ward, who has nobody to ask once the service has ended. */
   private static void requireKeys(TimedHospital hospital, List<Credentials> members) {
     for (Credentials member : members) {
       try (Device device = Device.with(member, new MemoryStore()).host(hospital.host).open()) {
@@ -80,18 +84,19 @@ final class SeatingBenchmark {
     String state = list.resolveSibling("wards.json").toString();
     int status =
         new ProcessBuilder(
-                "examples/seat_wards.py",
-                list.toString(),
-                state,
                 "dist/chainmail",
-                "--home",
-                home.toString())
+                "seat",
+                "--once",
+                "--csv=" + list,
+                "--state=" + state,
+                "--home=" + home,
+                "--dir=" + list.resolveSibling("cluster"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start()
             .waitFor();
     if (status != 0) {
-      throw new IOException("the example left something undone: see " + log);
+      throw new IOException("the service left something undone: see " + log);
     }
     return log;
   }

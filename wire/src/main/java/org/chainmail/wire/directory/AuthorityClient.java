@@ -92,14 +92,14 @@ public final class AuthorityClient implements AutoCloseable {
   /** With room for the rest of its frame. */
   private static final int MOST_ROLES_BYTES = Limits.FRAME_BYTES - 1024;
 
-  private final TrustAnchor anchor;
+  private final Identity operator;
   private final EventLoopGroup group;
   private final AuthorityLine line;
   private final AtomicInteger drafts = new AtomicInteger();
   private volatile boolean hasAskedForAChange;
 
-  private AuthorityClient(TrustAnchor anchor, EventLoopGroup group, AuthorityLine line) {
-    this.anchor = anchor;
+  private AuthorityClient(Identity operator, EventLoopGroup group, AuthorityLine line) {
+    this.operator = operator;
     this.group = group;
     this.line = line;
   }
@@ -111,7 +111,7 @@ public final class AuthorityClient implements AutoCloseable {
       WebSocketClient client = new WebSocketClient(group, operator.anchor(), ServerRole.AUTHORITY);
       AuthorityLine line = new AuthorityLine(client, authority, operator.signer(), Route.DIRECT);
       AuthorityLink.await(line.connected());
-      return new AuthorityClient(operator.anchor(), group, line);
+      return new AuthorityClient(operator, group, line);
     } catch (IOException e) {
       Transport.shutDown(group);
       throw e;
@@ -150,7 +150,7 @@ public final class AuthorityClient implements AutoCloseable {
             role, new UserId(name), Scope.displayName(name, scopes), key.publicKey(), new byte[0]);
     Certificate certificate = certify(List.of(claims)).getFirst();
     TlsCredentials tls = ServerRole.of(role).isPresent() ? certifyTls(certificate) : null;
-    return new Identity(new Signer(certificate, key), anchor.copy(), tls);
+    return new Identity(new Signer(certificate, key), anchor().copy(), tls);
   }
 
   /** For a newcomer, and so refused for a login that anyone has had. */
@@ -218,7 +218,12 @@ public final class AuthorityClient implements AutoCloseable {
   }
 
   public TrustAnchor anchor() {
-    return anchor;
+    return operator.anchor();
+  }
+
+  /** The operator's. */
+  public Certificate certificate() {
+    return operator.certificate();
   }
 
   public SiteSettings site() throws IOException {

@@ -33,16 +33,26 @@ public final class PublicTls implements Tls {
   private final Path certificate;
   private final Path key;
   private final Optional<Path> clients;
+  private final boolean forBrowsers;
   private List<FileTime> seen;
   private SslContext context;
 
   /** Both files are PEM: the whole chain, and an unencrypted key. */
   public PublicTls(Path certificate, Path key) throws IOException {
-    this(certificate, key, Optional.empty());
+    this(certificate, key, Optional.empty(), true);
   }
 
-  /** With {@code clients}, each must show a certificate that is in that file, or signed by one. */
+  /**
+   * For other systems. With {@code clients}, each must show a certificate that is in that file, or
+   * signed by one.
+   */
   public PublicTls(Path certificate, Path key, Optional<Path> clients) throws IOException {
+    this(certificate, key, clients, false);
+  }
+
+  private PublicTls(Path certificate, Path key, Optional<Path> clients, boolean forBrowsers)
+      throws IOException {
+    this.forBrowsers = forBrowsers;
     this.clients = clients;
     this.certificate = certificate;
     this.key = key;
@@ -100,7 +110,7 @@ public final class PublicTls implements Tls {
       if (!completesAHandshake(read)) {
         throw new IOException("%s is not the key of %s".formatted(key, certificate));
       }
-      return clients.isPresent() ? requiring(clients.get()) : read;
+      return forBrowsers ? read : forSystems();
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new IOException(
           "%s and %s must be a PEM certificate chain and its unencrypted key (%s)"
@@ -109,16 +119,15 @@ public final class PublicTls implements Tls {
     }
   }
 
-  /** It also takes TLS 1.2, which is all that many interface engines have. */
-  private SslContext requiring(Path listed) throws IOException {
+  /** It also takes TLS 1.2, which is all that Entra and many interface engines have. */
+  private SslContext forSystems() throws IOException {
+    SslContextBuilder server = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
     try {
-      return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-          .trustManager(listed.toFile())
-          .clientAuth(ClientAuth.REQUIRE)
-          .build();
+      clients.ifPresent(it -> server.trustManager(it.toFile()).clientAuth(ClientAuth.REQUIRE));
     } catch (IllegalArgumentException e) {
-      throw new IOException(listed + " must hold certificates in PEM.", e);
+      throw new IOException(clients.orElseThrow() + " must hold certificates in PEM.", e);
     }
+    return server.build();
   }
 
   /** In memory. It shows, for a key of any kind, that the certificate is the key's own. */

@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.chainmail.authority.Vetting;
 import org.chainmail.authority.staff.KnownPeople;
 import org.chainmail.authority.staff.Logins;
 import org.chainmail.authority.staff.StaffNumbers;
@@ -268,10 +269,15 @@ public record StaffList(
     }
   }
 
+  static UserId userFor(String written) throws AuthorityRefusal {
+    String login = Logins.folded(written);
+    return GUEST.matcher(login).matches() ? Logins.userFor(login) : Sheet.login(written);
+  }
+
   private static Person person(Sheet.Row row, StaffColumns columns) throws AuthorityRefusal {
     String written = StaffColumns.cell(row.cells(), columns.user());
     String login = Logins.folded(written);
-    UserId user = GUEST.matcher(login).matches() ? Logins.userFor(login) : Sheet.login(written);
+    UserId user = userFor(written);
     String title = StaffColumns.cell(row.cells(), columns.title());
     Vetting.checkDisplayName(user, title);
     String name = columns.nameIn(row.cells());

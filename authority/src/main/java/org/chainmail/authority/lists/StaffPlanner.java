@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.chainmail.authority.StaffPlan.Change;
-import org.chainmail.authority.StaffPlan.Step;
+import org.chainmail.authority.lists.StaffPlan.Change;
+import org.chainmail.authority.lists.StaffPlan.Step;
 import org.chainmail.authority.staff.KnownPeople;
 import org.chainmail.authority.staff.Logins;
 import org.chainmail.authority.staff.MassLeaving;

@@ -1,10 +1,10 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.chainmail.authority.StaffList.Person;
+import org.chainmail.authority.lists.StaffList.Person;
 import org.chainmail.authority.staff.StaffNumbers;
 import org.chainmail.frames.directory.Names;
 

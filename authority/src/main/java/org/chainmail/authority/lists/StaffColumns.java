@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;

@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.chainmail.authority.Vetting;
 import org.chainmail.authority.rota.RotaTimes;
 import org.chainmail.frames.Folding;
 import org.chainmail.frames.directory.AuthorityRefusal;

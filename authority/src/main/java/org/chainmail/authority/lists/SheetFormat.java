@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;

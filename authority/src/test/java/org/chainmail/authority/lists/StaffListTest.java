@@ -1,4 +1,4 @@
-package org.chainmail.authority;
+package org.chainmail.authority.lists;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -49,8 +49,8 @@ With seed 3, 0.6.0's ten seconds of about 250 are gone. But the worst seconds ar
 
 ## What is left
 
-- A node that is short of processor time without long pauses shows it only in its queues, and those are not in its delay. The age of its oldest unapplied command and unwritten push should be.
-- A healed site's devices come back by their own random timers, whether or not there is room, and each lost spare costs a full handshake. The plan is that a gateway grants returns: it answers a spare's ping with "not now" while its own pushes wait, takes handshakes only then too, and resumes TLS sessions.
+- A store that is short of processor time, with no long pauses and no stolen time, shows it only in its queues. The age of its oldest unapplied command should be in its delay.
+- Gateways and coming back have [their own page](relieving-gateways.md).
 
 ## Two verdicts that changed
 

@@ -2,9 +2,11 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.chainmail.client.Status;
 import org.chainmail.frames.identity.ServerRole;
@@ -13,6 +15,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Network;
+import org.chainmail.protocol.Control;
 import org.chainmail.witness.WitnessConfig;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,6 +80,38 @@ class DetectionTimeTest {
     it.nurse.setLie(
         ServerRole.RELAY, frame -> Lie.parse(frame).hasDelivery() ? List.of() : List.of(frame));
     it.beginSending(it.doctor, "stop dose");
+    assertThat(statesInTime(it, List.of(it.nurse))).containsExactly(Status.State.BEHIND);
+  }
+
+  /** He mostly leaves a fresh entry to the others, who are all away. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soIsOneThatOnlyOneMemberOfALargeWardHolds(long seed) {
+    SimulatedWard it = new SimulatedWard(seed);
+    List<SimulatedDevice> away = IntStream.range(0, 20).mapToObj(n -> it.enrol("u" + n)).toList();
+    List<Control.Seat> seats = Lists.transform(away, each -> new Control.Seat(each.user(), false));
+    it.change(it.sister, new Control.Members(List.of(), List.copyOf(seats)));
+    it.send(it.sister, "good morning");
+    away.forEach(SimulatedWard::switchOff);
+    it.nurse.setLie(
+        ServerRole.RELAY, frame -> Lie.parse(frame).hasDelivery() ? List.of() : List.of(frame));
+    int[] bulletins = {0};
+    it.doctor.setLie(
+        ServerRole.WITNESS,
+        frame -> {
+          bulletins[0]++;
+          return List.of(frame);
+        });
+    it.settle();
+    bulletins[0] = 0;
+    it.world.runUntil(() -> bulletins[0] > 0, PROMISE);
+    it.world.runFor(WitnessConfig.LONGEST_ROUND.minusMillis(100 + 50 * seed));
+    it.outcomes.clear();
+
+    it.beginSending(it.sister, "stop dose");
+    it.world.runUntil(() -> !it.outcomes.isEmpty(), PROMISE);
+    SimulatedWard.switchOff(it.sister);
+
     assertThat(statesInTime(it, List.of(it.nurse))).containsExactly(Status.State.BEHIND);
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -180,6 +181,27 @@ class EarlyWordsTest {
     await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
     assertThat(keepers.at("w1").word()).isEqualTo(lostFuture);
     assertThat(cluster.nodes).noneMatch(node -> node.commands(0).contains("dose"));
+  }
+
+  /** It hears of a later commit of its own term, as a leader does that alone was resumed. */
+  @Test
+  void aLeaderThatIsOnlyBehindItsOwnWordClosesNothingWhileTheOthersHoldAsMuch() throws IOException {
+    create();
+    await().until(() -> keepers.latest().tail().isEmpty());
+    TestNode resumed = cluster.leader(0);
+    Word own = keepers.latest();
+    Mark later = new Mark(own.ballot(), own.end().index() + 1, 7);
+    cluster.isolate(resumed);
+    keepers.tell(resumed.name(), new Word(own.ballot(), later, List.of()));
+    cluster.commit(0, "dose", cluster.without(resumed));
+
+    cluster.heal();
+
+    assertAllHold("admit", "obs", "dose");
+    witness.cutOff = Set.copyOf(Lists.transform(cluster.without(resumed), TestNode::name));
+    cluster.commit(0, "stop", List.of(resumed));
+    witness.cutOff = Set.of();
+    assertAllHold("admit", "obs", "dose", "stop");
   }
 
   @Test

@@ -48,7 +48,7 @@ final class TestKeepers {
     up().forEach(keeper -> tell(node, at(keeper).word()));
   }
 
-  private synchronized void tell(String node, Word word) {
+  synchronized void tell(String node, Word word) {
     List<Word> all = new ArrayList<>(told.getOrDefault(node, List.of()));
     all.add(word);
     long highest = OpeningRule.latest(all).ballot();

@@ -169,7 +169,10 @@ final class Lodging {
         return false;
       }
       if (told.ballot() == own.term() && !own.holds(told.end())) {
-        onRefuted();
+        // A log that is only behind may yet catch up, so the best log decides whether to close.
+        if (told.committed().index() <= marks.commit().index()) {
+          onRefuted();
+        }
         return false;
       }
     }

@@ -338,6 +338,9 @@ class TurnstileTest {
         .hasSameElementsAs(IntStream.range(0, oldest).boxed().toList());
     assertThat(served.indexOf(1000)).isGreaterThan(served.indexOf(998));
     assertThat(served).hasSize(1001);
+    List<Integer> sends = served.stream().map(Integer.class::cast).toList();
+    assertThat(sends.stream().filter(send -> send % 2 == 0)).as("at one gateway").isSorted();
+    assertThat(sends.stream().filter(send -> send % 2 == 1)).as("at the other").isSorted();
   }
 
   @Test

@@ -1,17 +1,17 @@
 package org.chainmail.relay.lodging;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.netty.channel.EventLoop;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.consensus.keeping.Keepers.Needs;
+import org.chainmail.consensus.peer.Panel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +28,8 @@ final class Errands {
   /** With {@link #waitedNanos} as it was when each began. */
   private final Map<Errand, Long> open = new LinkedHashMap<>();
 
+  private final Table<Needs, Panel, Quorum> quorums = HashBasedTable.create();
+  private @Nullable Reach surveyed;
   private @Nullable Future<?> timer;
   private long waitedNanos;
 
@@ -66,24 +68,37 @@ final class Errands {
   }
 
   private void settle(Errand errand) {
-    Reach reach = links.reach(errand.panel());
-    Set<String> keepers = new HashSet<>();
-    Set<String> hoped = new HashSet<>();
-    for (WitnessLink link : links.all()) {
-      // Until it is heard, its address may lead to another witness.
-      if (link.isHeard() && counts(link, errand, reach)) {
-        if (errand.isKeptBy(link)) {
-          keepers.add(link.address());
-        } else if (reach.live().contains(link.address()) && !errand.isRefusedBy(link)) {
-          hoped.add(link.address());
-        }
-      }
+    Quorum quorum = quorumOf(errand);
+    BitSet keepers = new BitSet();
+    BitSet hoped = new BitSet();
+    for (int at = 0; at < quorum.links().size(); at++) {
+      WitnessLink link = quorum.links().get(at);
+      keepers.set(at, errand.isKeptBy(link));
+      hoped.set(at, keepers.get(at) || mayYetKeep(link, errand));
     }
-    if (areEnough(keepers, errand, reach)) {
+    if (quorum.areEnough(keepers)) {
       finish(errand, true);
-    } else if (!areEnough(Sets.union(keepers, hoped), errand, reach)) {
+    } else if (!quorum.areEnough(hoped)) {
       finish(errand, false);
     }
+  }
+
+  private static boolean mayYetKeep(WitnessLink link, Errand errand) {
+    return link.isLive() && !errand.isRefusedBy(link);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each change of the links makes a new one.
+  private Quorum quorumOf(Errand errand) {
+    if (surveyed != links.reach()) {
+      surveyed = links.reach();
+      quorums.clear();
+    }
+    Quorum known = quorums.get(errand.needs(), errand.panel());
+    if (known == null) {
+      known = new Quorum(links.reach(errand.panel()), errand.panel(), errand.needs(), links.all());
+      quorums.put(errand.needs(), errand.panel(), known);
+    }
+    return known;
   }
 
   private void finish(Errand errand, boolean kept) {
@@ -91,32 +106,26 @@ final class Errands {
     errand.finish(kept);
   }
 
-  private static boolean counts(WitnessLink link, Errand errand, Reach reach) {
-    return errand.needs() == Needs.ALL || reach.isAmong(link.address(), errand.panel());
-  }
-
-  private static boolean areEnough(Set<String> keepers, Errand errand, Reach reach) {
-    return errand.needs() == Needs.ALL
-        ? reach.areEnoughForRestart(keepers, errand.panel())
-        : reach.areEnoughForReceipt(keepers, errand.panel());
-  }
-
   private void sendToQuickest(Errand errand) {
-    Reach reach = links.reach(errand.panel());
+    Quorum quorum = quorumOf(errand);
+    List<WitnessLink> counted = quorum.links();
     long nowNanos = System.nanoTime();
-    List<WitnessLink> sorted =
-        links.all().stream()
-            .filter(
-                link -> link.isLive() && counts(link, errand, reach) && !errand.isRefusedBy(link))
-            .sorted(Comparator.comparingLong(link -> link.expectedNanos(nowNanos)))
-            .toList();
-    Set<String> chosen = new HashSet<>();
-    for (WitnessLink link : sorted) {
-      if (areEnough(chosen, errand, reach)) {
+    BitSet chosen = new BitSet();
+    while (!quorum.areEnough(chosen)) {
+      int quickest = -1;
+      long quickestNanos = Long.MAX_VALUE;
+      for (int at = 0; at < counted.size(); at++) {
+        long nanos = counted.get(at).expectedNanos(nowNanos);
+        if (nanos < quickestNanos && !chosen.get(at) && mayYetKeep(counted.get(at), errand)) {
+          quickest = at;
+          quickestNanos = nanos;
+        }
+      }
+      if (quickest < 0) {
         return;
       }
-      chosen.add(link.address());
-      errand.sendTo(link);
+      chosen.set(quickest);
+      errand.sendTo(counted.get(quickest));
     }
   }
 
@@ -135,10 +144,7 @@ final class Errands {
     open.forEach(
         (errand, sinceNanos) -> {
           if (waitedNanos - sinceNanos >= ASK_ALL_NANOS) {
-            Reach reach = links.reach(errand.panel());
-            links.all().stream()
-                .filter(link -> counts(link, errand, reach))
-                .forEach(errand::sendTo);
+            quorumOf(errand).links().forEach(errand::sendTo);
           } else {
             sendToQuickest(errand); // One that is late has fallen behind the next in that order.
           }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +33,7 @@ import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lodges this node's shards' positions with the witnesses, and fetches all that they hold. A shard
@@ -86,7 +88,22 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
     return keepers;
   }
 
+  private record Verdicts(Reach reach, Map<Panel, Boolean> canLodge) {}
+
   private final class LinkedKeepers implements Keepers {
+    private volatile @Nullable Verdicts verdicts;
+
+    /** Each word asks, and the answer changes only with the links. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean reachesEnough(Panel panel) {
+      Verdicts known = verdicts;
+      if (known == null || known.reach != reach()) {
+        known = new Verdicts(reach(), new ConcurrentHashMap<>());
+        verdicts = known;
+      }
+      return known.canLodge.computeIfAbsent(panel, WitnessedPositions.this::canLodge);
+    }
+
     @Override
     public boolean areInUse() {
       return mirror.directory().level().isAtLeast(Level.FOUR);
@@ -99,7 +116,7 @@ public final class WitnessedPositions implements OutsideRecord, MeterBinder, Aut
 
     @Override
     public CompletableFuture<Boolean> lodge(Ask ask, Word word, Predicate<Mark> mayReplace) {
-      if (!canLodge(ask.panel())) {
+      if (!reachesEnough(ask.panel())) {
         return CompletableFuture.completedFuture(false);
       }
       Timer.Sample asked = Timer.start();

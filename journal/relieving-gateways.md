@@ -67,6 +67,7 @@ No promise was broken. **The targets of 300 ms for every second, and of a p99 ne
 With `brief-fault.json` at a tenth, 3 stores and 4 gateways, the worst second was 213 ms for a killed gateway (after), and 172 for a killed store (before). Each is one run, on a host that was not quiet.
 
 **At full size** (`abb80aa8`, one run, with a fifth of all time stolen) the gateway that lost 53% kept 0.3 of the usual work. But three that lost 25 to 39% still had round trips with a p99 over a second, and kept 0.8 of it or more. So it relieves too little where the median is noisy itself.
+Gateways also refused 211,858 returns in that run, so a refused device now waits 30 s, and not 2. The model still has it ask sooner.
 
 ## Coming back
 

@@ -35,6 +35,9 @@ final class SpareKeeper implements Spare.Events {
   /** Each refusal costs a handshake, and a full cluster can least afford those. */
   private static final long LONGEST_AFTER_REFUSAL_MILLIS = 600_000;
 
+  /** A home that has no room is short of time for pings too. */
+  private static final long AFTER_NOT_YET_MILLIS = 30_000;
+
   /** A spare that is later than this with its answer is no better than a fresh dial. */
   private static final long PROMPT_MILLIS = 150;
 
@@ -231,7 +234,7 @@ final class SpareKeeper implements Spare.Events {
       keep(from, current);
       improveAfter(0);
     } else if (!from.welcomesReturn()) {
-      improveAfter(FIRST_DIAL_MILLIS);
+      improveAfter(AFTER_NOT_YET_MILLIS);
     } else if (choice.isHome(from.node()) && !relay.isWaiting()) {
       relay.switchTo(from, false); // Not in mid-race, or an offer would go to the old connection.
     } else {

@@ -18,6 +18,7 @@ import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
+import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.MoveOn;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.TakeOver;
@@ -44,6 +45,8 @@ class SpareKeeperTest extends IgnoredEvents {
   private final List<Arrival> arrivals = new ArrayList<>();
   private boolean knowsSpares = true;
   private boolean hasRoom = true;
+  private boolean takesReturns = true;
+  private int refusedReturns;
   private int greeted;
   private int syncs;
   private int settlings;
@@ -181,6 +184,22 @@ class SpareKeeperTest extends IgnoredEvents {
     hear(next, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
     step(() -> serving().events.onClosed("lost", false));
     assertThat(outages).isOne();
+  }
+
+  @Test
+  void aHomeWithNoRoomIsSeldomAsked() {
+    run(60_000);
+    Dialled home = serving();
+    takesReturns = false;
+    hear(spare(), RelayFrame.newBuilder().setTakeOver(TakeOver.newBuilder()));
+
+    run(180_000);
+    assertThat(spare()).isSameAs(home);
+    assertThat(refusedReturns).isBetween(2, 10);
+
+    takesReturns = true;
+    run(35_000);
+    assertThat(serving()).isSameAs(home);
   }
 
   @Test
@@ -365,9 +384,13 @@ class SpareKeeperTest extends IgnoredEvents {
         if (ailing.contains(name(socket))) {
           reply(socket, RelayFrame.newBuilder().setMoveOn(MoveOn.getDefaultInstance()));
         }
-        reply(
-            socket,
-            RelayFrame.newBuilder().setRequest(frame.getRequest()).setDone(Done.newBuilder()));
+        RelayFrame.Builder answer = RelayFrame.newBuilder().setRequest(frame.getRequest());
+        if (frame.getPing().getReturning() && !takesReturns) {
+          refusedReturns++;
+          reply(socket, answer.setFailure(Failure.newBuilder().setReason(Failure.Reason.BUSY)));
+        } else {
+          reply(socket, answer.setDone(Done.newBuilder()));
+        }
       } catch (InvalidProtocolBufferException e) {
         throw new AssertionError(e);
       }

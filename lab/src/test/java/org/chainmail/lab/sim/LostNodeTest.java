@@ -208,7 +208,7 @@ class LostNodeTest {
     assertThat(used).isNotEmpty().doesNotContain(home.name());
 
     end.run();
-    it.world.runFor(Duration.ofSeconds(10));
+    it.world.runFor(Duration.ofSeconds(40));
     used.clear();
     it.send(it.nurse, "back");
     assertThat(used).containsOnly(home.name());

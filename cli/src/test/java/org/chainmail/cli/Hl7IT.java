@@ -86,9 +86,10 @@ class Hl7IT extends SharedWard {
     send(result("1", "7N", POTASSIUM));
     String take = "{\"op\":\"take\",\"conversation\":\"%s\",\"index\":1}".formatted(chat);
 
-    assertThat(
-            ward.as("alice", "pipe").input(List.of(take)).succeeds().line().get("mine").asBoolean())
-        .isTrue();
+    Typed pipe = ward.as("alice", "pipe").input(List.of(take));
+    assertThat(pipe.succeeds().line().get("mine").asBoolean()).isTrue();
+    Typed asking = ward.as("alice", "pipe").input(List.of(take.replace("take", "alert")));
+    assertThat(asking.succeeds().line().get("taken_by").asText()).isEqualTo("alice");
 
     await()
         .atMost(Typed.PATIENCE)

@@ -44,6 +44,11 @@ public final class Alerts {
     return thread.perform(core -> core.alerts().follow(follower));
   }
 
+  /** Once the device has caught up. It fails unless the message is an alert. */
+  public CompletableFuture<AlertState> current(Message alert) {
+    return thread.ask((core, result) -> core.alerts().whenCurrent(alert, result));
+  }
+
   /** By what the device holds. Empty unless it is an alert. */
   public CompletableFuture<Optional<AlertState>> stateOf(Message message) {
     return thread.call(core -> core.alerts().stateOf(message));

@@ -127,7 +127,8 @@ public final class AlertAnswers {
     return SendWatcher.untilSaved(otherwise, onSaved);
   }
 
-  private void whenCurrent(Message alert, Callback<AlertState> result) {
+  /** Its state, once the device has caught up. */
+  public void whenCurrent(Message alert, Callback<AlertState> result) {
     ConversationId newest = parts.wardParts.line(alert.conversation()).getLast();
     new ConversationCore(newest, parts)
         .catchUp(result.after(_ -> parts.steps.task(() -> answer(alert, result)).inNextStep()));

@@ -109,6 +109,7 @@ public final class Operations {
         serve(request, () -> pager.showDuty(request, changed));
       }
       case "acknowledge" -> serve(request, () -> acknowledge(request));
+      case "alert" -> answerAlert(request, device.alerts()::current);
       case "take" -> answerAlert(request, device.alerts()::take);
       case "give_back" -> answerAlert(request, device.alerts()::giveBack);
       case "call_off" -> answerAlert(request, device.alerts()::callOff);
@@ -128,7 +129,7 @@ public final class Operations {
       case "list" -> serve(request, () -> list(request));
       default ->
           throw new CommandFailure(
-              "\"op\" is send, acknowledge, take, give_back, call_off, save, follow, list, found, members, status, withdraw, tag, reached, team_call, post_notice, count_notice, mute, unmute, off_duty, on_duty or duty.");
+              "\"op\" is send, acknowledge, alert, take, give_back, call_off, save, follow, list, found, members, status, withdraw, tag, reached, team_call, post_notice, count_notice, mute, unmute, off_duty, on_duty or duty.");
     }
   }
 

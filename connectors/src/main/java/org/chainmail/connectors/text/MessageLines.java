@@ -9,6 +9,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.AlertRemarks;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caution;
@@ -54,7 +55,11 @@ public final class MessageLines {
   }
 
   private static String mentions(Message message) {
-    List<UserId> users = message.content().map(Content::mentioned).orElse(List.of());
+    List<UserId> users =
+        message
+            .content()
+            .map(it -> it.isRemark() ? AlertRemarks.takerIn(it).stream().toList() : it.mentioned())
+            .orElse(List.of());
     return users.isEmpty() ? "" : " [for " + Joiner.on(", ").join(users) + "]";
   }
 

@@ -39,7 +39,7 @@ public final class AlertRemarks {
     return remark.with(Extension.of(COPY, out.toBytes()));
   }
 
-  static Optional<UserId> takerIn(Content remark) {
+  public static Optional<UserId> takerIn(Content remark) {
     return read(remark, TAKER, UserId::read);
   }
 

@@ -39,6 +39,12 @@ class Provider:
             raise RuntimeError(f"{method} {path} gave {answer.status}: {text.decode()}")
         return json.loads(text or "{}")
 
+    def staff(self) -> int:
+        """On a connection of its own, since the server closes one that is left idle."""
+        total = int(self.ask(200, "GET", "Users?count=0")["totalResults"])
+        self.local.line.close()
+        return total
+
     def join(self, number: int) -> None:
         if self.ask(200, "GET", "Users?filter=" + quote(f'userName eq "{login(number)}"'))["totalResults"]:
             raise RuntimeError(f"{login(number)} is there already")
@@ -76,9 +82,9 @@ def timed(what: str, count: int, connections: int, work: Callable[[int], None]) 
 def main(port: str, token_file: str, staff: str, connections: str) -> None:
     provider = Provider(int(port), Path(token_file).read_text().split()[0])
     everyone, at_once = range(int(staff)), int(connections)
-    before = provider.ask(200, "GET", "Users?count=0")["totalResults"]
+    before = provider.staff()
     timed("people", len(everyone), at_once, provider.join)
-    if provider.ask(200, "GET", "Users?count=0")["totalResults"] != before + len(everyone):
+    if provider.staff() != before + len(everyone):
         raise RuntimeError("some people are missing")
     wards = [everyone[start : start + PER_WARD] for start in everyone[::PER_WARD]]
     timed("wards' groups", len(wards), at_once, lambda it: provider.fill(f"Unit {it}", wards[it]))

@@ -1,12 +1,10 @@
 package org.chainmail.authority.staff;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Role;
@@ -80,11 +78,7 @@ public record Disablings(Books books) {
 
   private boolean isOneTooMany() {
     long lately = books.profiles().unreviewedSince(books.nowMillis() - AT_ONCE.toMillis());
-    return MassLeaving.is(lately + 1, staff().filter(it -> !it.isService()).count(), FEW);
-  }
-
-  private Stream<Staff.Member> staff() {
-    return Streams.stream(books.directory().staff().after("")).filter(it -> !it.left());
+    return MassLeaving.is(lately + 1, books.directory().staff().people(), FEW);
   }
 
   private void carryOut(Profile.Builder profile, Books.Step step) {
@@ -187,9 +181,10 @@ public record Disablings(Books books) {
     }
     long latest = books.nowMillis() - longest.toMillis();
     Books.Step step = new Books.Step();
-    for (UserId user : staff().map(Staff.Member::user).toList()) {
+    for (Staff.Member member : books.directory().staff().after("")) {
+      UserId user = member.user();
       Suspension now = books.directory().suspensionOf(user);
-      if (now.isInForce() && now.sinceMillis() <= latest && mayDismiss(user)) {
+      if (!member.left() && now.isInForce() && now.sinceMillis() <= latest && mayDismiss(user)) {
         step.orders().add(leaving(user));
         step.deeds().add("%s, leaver, suspended for %d days".formatted(user, longest.toDays()));
       }

@@ -26,12 +26,16 @@ public final class ListSource implements Source {
   /** A file that is still being written would unseat whoever is in its missing part. */
   private static final Duration AT_REST = Duration.ofSeconds(1);
 
+  private static final Duration ASK_AGAIN = Duration.ofMinutes(1);
+
   private final AuthorityClient authority;
   private final Path file;
   private final SheetFormat format;
   private final Optional<SeatList.EmptyWard> emptyWard;
   private final Consumer<String> remarks;
   private @Nullable FileTime readAt;
+  private @Nullable SeatList withStrangers;
+  private long askAgainAtNanos;
   private List<WantedWard> wanted = List.of();
 
   public ListSource(
@@ -49,16 +53,34 @@ public final class ListSource implements Source {
 
   @Override
   public List<WantedWard> read() throws IOException, InterruptedException {
-    for (FileTime now; !(now = Files.getLastModifiedTime(file)).equals(readAt); ) {
+    FileTime now = Files.getLastModifiedTime(file);
+    while (!now.equals(readAt)) {
       Thread.sleep(AT_REST);
-      SeatList list = SeatList.read(file, format, emptyWard);
-      if (now.equals(Files.getLastModifiedTime(file))) {
-        list.remarks().forEach(remarks);
-        wanted = wardsOf(list, new KnownPeople(authority.people()));
+      SeatList read = SeatList.read(file, format, emptyWard);
+      FileTime after = Files.getLastModifiedTime(file);
+      if (after.equals(now)) {
+        read.remarks().forEach(remarks);
+        resolve(read);
         readAt = now;
       }
+      now = after;
+    }
+    if (withStrangers != null && System.nanoTime() - askAgainAtNanos >= 0) {
+      resolve(withStrangers);
     }
     return wanted;
+  }
+
+  /** The list may have someone's new login before the authority does. */
+  private void resolve(SeatList list) throws IOException {
+    KnownPeople known = new KnownPeople(authority.people());
+    wanted = wardsOf(list, known);
+    boolean knowsAll =
+        list.wards().values().stream()
+            .flatMap(it -> it.keySet().stream())
+            .allMatch(login -> known.called(login).isPresent());
+    withStrangers = knowsAll ? null : list;
+    askAgainAtNanos = System.nanoTime() + ASK_AGAIN.toNanos();
   }
 
   private static List<WantedWard> wardsOf(SeatList list, KnownPeople known) {

@@ -32,6 +32,8 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.wire.authority.Suspend;
+import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -293,9 +295,16 @@ class BrowserDeviceTest extends BrowserTest {
   }
 
   @Test
-  void aRevokedBrowserWipesItself() throws IOException {
+  void aSuspendedBrowserKeepsAllAndARevokedOneWipesItself() throws IOException {
     Tab phone = phone();
-    oscar.say(ward, "Bed 4 is due heparin");
+    try (AuthorityClient authority = hospital.authority()) {
+      Suspend.Builder order = Suspend.newBuilder().addUsers(mina.name());
+      authority.suspend(order);
+      assertThat(phone.find(".banners")).containsText("Your account is suspended");
+      oscar.say(ward, "Bed 4 is due heparin");
+      assertThat(phone.saved("heparin")).hasCount(0);
+      authority.suspend(order.setUndo(true));
+    }
     assertThat(phone.saved("heparin")).isVisible();
 
     hospital.revokeLeaver(mina);

@@ -31,6 +31,7 @@ import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.Server;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Hash;
+import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,21 @@ class SpareKeysTest {
 
     assertThat(get(late.settled())).isEqualTo(refused(Refusal.SIGNED_IN_ELSEWHERE));
     assertThat(texts(bob, ward)).endsWith("first PC", "second PC");
+  }
+
+  @Test
+  void aSuspensionCutsOffASharedPcAndLetsNoOtherIn() throws IOException {
+    addSpareKey();
+    Device pc = signIn();
+    saved(in(pc).send("before"));
+    Suspend.Builder order = Suspend.newBuilder().addUsers(phone.user().name());
+
+    hospital.order(it -> it.suspend(order));
+    eventually(() -> pc.trouble().equals(Optional.of(Trouble.SUSPENDED)));
+    assertThatThrownBy(this::signIn).hasMessageContaining("suspended");
+
+    hospital.order(it -> it.suspend(order.setUndo(true)));
+    saved(in(pc).send("after"));
   }
 
   @Test

@@ -47,6 +47,7 @@ final class BrowserHost implements Host, PageHost {
   private final DeviceCore device;
   private Account account;
   private boolean stepIsDue;
+  private boolean halted;
   private int timer;
 
   /** {@code onCalledRevoked} hears a claim that anyone on the way to a server could make. */
@@ -83,6 +84,11 @@ final class BrowserHost implements Host, PageHost {
     account = changed;
   }
 
+  /** For good, so that no step finds its store closed under it. */
+  void halt() {
+    halted = true;
+  }
+
   /** In the next step, unless the device has ended. */
   void tell(Runnable work) {
     add(new Event(work, false));
@@ -103,6 +109,9 @@ final class BrowserHost implements Host, PageHost {
 
   /** Events that arrived together share a step, and so one sync of the disk. */
   private void runStep() {
+    if (halted) {
+      return;
+    }
     stepIsDue = false;
     Queue<Event> batch = new ArrayDeque<>(events);
     events.clear();

@@ -255,6 +255,9 @@ final class Entrance {
   }
 
   private void wipe() {
+    if (host != null) {
+      host.halt();
+    }
     Runnable restart = () -> browser.restart("", 0);
     Promises.await(browser.wipe(), Callback.of(_ -> restart.run(), _ -> restart.run()));
   }

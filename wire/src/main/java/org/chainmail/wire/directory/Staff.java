@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.frames.Folding;
@@ -80,7 +81,13 @@ public final class Staff {
   private final ConcurrentNavigableMap<String, Indexed> byLogin = new ConcurrentSkipListMap<>();
   private final Multiset<String> nameKeys = ConcurrentHashMultiset.create();
   private final Map<String, Listing> services = new TreeMap<>();
+  private final AtomicInteger people = new AtomicInteger();
   private volatile ServiceList serviceList = ServiceList.of(List.of());
+
+  /** Neither leavers nor services. */
+  public int people() {
+    return people.get();
+  }
 
   public Optional<Member> find(String login) {
     return Optional.ofNullable(byLogin.get(login)).map(Indexed::member);
@@ -229,5 +236,10 @@ public final class Staff {
     if (before != null) {
       nameKeys.remove(before.nameKey);
     }
+    people.addAndGet(headcount(member) - (before == null ? 0 : headcount(before.member)));
+  }
+
+  private static int headcount(Member member) {
+    return member.left || member.isService ? 0 : 1;
   }
 }

@@ -110,7 +110,11 @@ final class StaffPlanner {
     if (changes.contains(Change.NEW_LOGIN)) {
       order.setLogin(row.login());
     }
-    Optional<String> doubt = found.person().flatMap(_ -> doubtAbout(found, row, order.build()));
+    Optional<String> doubt =
+        // An authority of 0.6.0 would pass the login over, and say nothing.
+        order.hasLogin() && terms.level().isBelow(Level.FOUR)
+            ? Optional.of("the login %s needs feature level 4".formatted(row.login()))
+            : found.person().flatMap(_ -> doubtAbout(found, row, order.build()));
     if (doubt.isPresent()) {
       doubts.add(row.inDoubt(doubt.get()));
       return;

@@ -147,6 +147,28 @@ class StaffListTest {
   }
 
   @Test
+  void belowLevelFourANewLoginIsHeldAndItsOwnerStays() throws IOException {
+    StaffList list = read("login,name,staff no\nnbrook,Nora Brook,2\n", UTF_8);
+    PersonRecord nora =
+        PersonRecord.newBuilder().setUser("nhale").setName("Nora Hale").setStaffNumber("2").build();
+    StaffPlan.Terms terms =
+        new StaffPlan.Terms(
+            Set.of(),
+            Set.of(),
+            Order.getDefaultInstance(),
+            false,
+            false,
+            true,
+            Optional.empty(),
+            Level.THREE);
+
+    StaffPlan plan = StaffPlan.of(List.of(nora), list, terms);
+
+    assertThat(plan.steps()).isEmpty();
+    assertThat(plan.held()).containsExactly("line 2: the login nbrook needs feature level 4");
+  }
+
+  @Test
   void anAddressWithAnApostropheIsALogin() throws IOException {
     assertThat(people(read("Email,Name\nNiamh.O’Keeffe@example.org,Niamh\n", UTF_8)))
         .containsExactly("niamh.o'keeffe@example.org: Niamh");

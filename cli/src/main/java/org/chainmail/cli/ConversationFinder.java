@@ -6,10 +6,12 @@ import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
@@ -91,10 +93,8 @@ final class ConversationFinder {
 
   private Conversation unlessAlsoARole(String name, Conversation found) {
     if (isTitleOf(found, name)) {
-      for (Summary other : device.conversations().join()) {
-        if (other.successor().isEmpty()
-            && other.isAdmin(device.user())
-            && other.duty().filter(duty -> isCalled(duty, name)).isPresent()) {
+      for (Summary other : withRoleCalled(name)) {
+        if (other.successor().isEmpty() && other.isAdmin(device.user())) {
           throw bothTitleAndRole(name, found, other.id());
         }
       }
@@ -127,10 +127,7 @@ final class ConversationFinder {
     }
     List<Summary> named = matching(name);
     if (named.isEmpty()) {
-      named =
-          device.conversations().join().stream()
-              .filter(it -> it.duty().filter(duty -> isCalled(duty, name)).isPresent())
-              .toList();
+      named = withRoleCalled(name);
     }
     List<Summary> waiting = named.stream().filter(it -> hasPending(it.id())).toList();
     if (waiting.size() == 1) {
@@ -236,11 +233,26 @@ final class ConversationFinder {
   }
 
   private boolean hasCalled(String role) {
-    return device.conversations().join().stream()
-        .anyMatch(
-            it ->
-                it.isAdmin(device.user())
-                    && it.duty().filter(duty -> isCalled(duty, role)).isPresent());
+    return withRoleCalled(role).stream().anyMatch(it -> it.isAdmin(device.user()));
+  }
+
+  private List<Summary> withRoleCalled(String name) {
+    return device.thread().call(core -> core.roles().withDuties()).join().stream()
+        .filter(it -> it.duty().filter(duty -> isCalled(duty, name)).isPresent())
+        .toList();
+  }
+
+  /** Whatever a name could lead to, as it is stored now. All, if it leads to nothing yet. */
+  List<Summary> storedUnder(String name) {
+    boolean isId = WHOLE_ID.matcher(name).matches();
+    List<Summary> named =
+        device.conversationsNamed(isId ? name.toLowerCase(Locale.ROOT) : name).join();
+    List<Summary> called = withRoleCalled(name);
+    return isId
+            || !called.isEmpty()
+            || named.stream().anyMatch(it -> it.title().equals(name) || startsId(name, it.id()))
+        ? Stream.concat(named.stream(), called.stream()).toList()
+        : device.conversations().join();
   }
 
   /** The user's own with a role, and if they are on its rota, each caller's. */

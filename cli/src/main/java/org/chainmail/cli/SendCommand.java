@@ -140,7 +140,8 @@ class SendCommand extends DeviceAction {
     // It may catch up before it is queued, and must not go by a title that the user has not seen.
     boolean goesByTitle =
         !text.equals("-") && !feed && correct == null && about.patient().isEmpty();
-    List<Summary> stored = goesByTitle ? device.conversations().join() : List.of();
+    List<Summary> stored =
+        goesByTitle ? new ConversationFinder(this, device).storedUnder(name) : List.of();
     Conversation named = findNamed(device);
     Conversation conversation =
         aboutItsPatientIn(stored, Successors.onFrom(device, named).getLast());

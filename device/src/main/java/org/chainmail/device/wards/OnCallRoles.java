@@ -113,6 +113,14 @@ public record OnCallRoles(
         result);
   }
 
+  /** The conversations whose summaries have a duty, without summarising any other. */
+  public List<Summary> withDuties() {
+    return decrees.duties().stream()
+        .flatMap(duty -> conversations.search().labelled(Labels.with(duty.role())).stream())
+        .filter(it -> it.duty().isPresent())
+        .toList();
+  }
+
   /** The newest part of that conversation, if the device holds one. */
   public Optional<ConversationId> ownWith(UserId role) {
     return conversations.search().labelled(Labels.with(role)).stream()

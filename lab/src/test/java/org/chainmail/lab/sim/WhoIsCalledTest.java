@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.client.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -71,6 +72,12 @@ class WhoIsCalledTest extends DisasterWard {
     handOver(doctor, nurse);
     thread = await(sister, (it, result) -> it.roles().writeTo(ROLE, result));
     settle();
+  }
+
+  @Test
+  void theConversationsWithRolesAreFoundWithoutTheOthers() {
+    List<Summary> found = ask(sister, it -> it.roles().withDuties());
+    assertThat(found).extracting(Summary::id).containsExactly(thread);
   }
 
   @Test

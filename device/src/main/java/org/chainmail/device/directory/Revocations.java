@@ -310,7 +310,7 @@ public final class Revocations {
   }
 
   /** The revocations of members' devices, and the successions, that a chain has not recorded. */
-  public List<Revocation> unrecordedIn(Access access, int limit) {
+  public List<Revocation> unrecordedIn(Access access) {
     if (successions.isEmpty()
         && byUser.keySet().size() < access.members().size()
         && byUser.keySet().stream().noneMatch(access.members()::containsKey)) {
@@ -325,7 +325,7 @@ public final class Revocations {
       }
     }
     unrecorded.removeIf(revocation -> access.revoked().contains(revocation.certificate()));
-    return unrecorded.subList(0, Math.min(limit, unrecorded.size()));
+    return unrecorded;
   }
 
   /**

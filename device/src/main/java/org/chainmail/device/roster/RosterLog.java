@@ -148,6 +148,15 @@ public final class RosterLog {
     return false;
   }
 
+  /** Whether a device wrote the last step, and that was no repeat of another's revocation. */
+  public boolean wasLastAdvancedBy(Hash device) {
+    if (steps.isEmpty() || !steps.getLast().device().equals(device)) {
+      return false;
+    }
+    return !(steps.getLast().control() instanceof Control.Revoke revoke)
+        || claimsOn(revoke.revocation().certificate()).size() == 1;
+  }
+
   public List<RosterStep> steps() {
     return steps;
   }

@@ -247,10 +247,16 @@ final class Rekeyer {
     }
     List<Control> due = RosterUpkeep.due(state, services.revocations());
     // An epoch follows in a run of its own, wrapped for the members as they then stand.
-    if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
+    if (!due.isEmpty() && isRosterTurn(run)) {
       due.forEach(run::add);
     }
     return due.isEmpty() && isWarranted(run);
+  }
+
+  /** Whoever has closed the epochs with one run of a long chore keeps the turn for the next. */
+  private boolean isRosterTurn(Run run) {
+    return (run.access().openEpochs().isEmpty() && state.roster().wasLastAdvancedBy(state.device()))
+        || rosterTurn.hasComeFor(run.access().rosterHash());
   }
 
   private boolean isWarranted(Run run) {
@@ -258,7 +264,7 @@ final class Rekeyer {
       return true;
     }
     Optional<Supplier<Optional<Control>>> due = services.warrants().due(state, this::devicesOf);
-    if (due.isPresent() && rosterTurn.hasComeFor(run.access().rosterHash())) {
+    if (due.isPresent() && isRosterTurn(run)) {
       due.get()
           .get()
           .filter(change -> services.revocations().hasAllOf(Seats.usersAddedBy(change)))

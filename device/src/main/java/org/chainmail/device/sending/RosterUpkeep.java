@@ -39,8 +39,11 @@ public final class RosterUpkeep {
   static List<Control> due(ConversationState state, Revocations revocations) {
     View view = state.view();
     RosterLog roster = state.roster();
-    Set<Revocation> unrecorded =
-        new LinkedHashSet<>(revocations.unrecordedIn(view.access(), Limits.RUN_ENTRIES));
+    Set<Revocation> unrecorded = new LinkedHashSet<>(revocations.unrecordedIn(view.access()));
+    if (!unrecorded.isEmpty() && removesLeaversNext(state, revocations)) {
+      // A device that never wrote here has no entry to vouch for, and a leaver's will have none.
+      unrecorded.removeIf(revocation -> view.chain().lastSeq(revocation.certificate()) == 0);
+    }
     for (Hash device :
         Iterables.concat(roster.unrecorded(view.access()), roster.disputed(state.self()))) {
       revocationOf(state, revocations, device).ifPresent(unrecorded::add);
@@ -58,6 +61,12 @@ public final class RosterUpkeep {
                     revocation,
                     Optional.of(roster.claimOn(revocation.certificate(), view.chain()))))
         .toList();
+  }
+
+  /** It is asked again what is due once they have gone, and before it sends anything. */
+  private static boolean removesLeaversNext(ConversationState state, Revocations revocations) {
+    return !state.roster().cutoffs().isUnconfirmed(state.user())
+        && !Warrants.departuresDue(state, revocations).isEmpty();
   }
 
   /** If not, the archived revocations that it needs are being fetched. */

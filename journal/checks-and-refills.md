@@ -27,3 +27,7 @@ A first version shrank as slowly as it grew, and queued 3.1 ms on the longest.
 
 The replica still reads everything once more at the end, to check each record. That takes the whole snapshot, so it cannot overlap.
 
+## Measured
+
+One run, over loopback, on a busy machine: a snapshot of about 1.2 GB was fetched and checked in 6.5 s, or 190 MB a second. `dd` with a sync for each 8 MB gave 223 and 598 MB a second on that disk, minutes later.
+Chat's p99 was 46 ms before, and 49 ms over the 34 s from the node's stop until the cluster had settled. No run has had a real network, or a store larger than memory.

@@ -60,3 +60,14 @@ A RocksDB for them would have been less code, but one damaged manifest would los
 
 Bytes that one of three nodes wrote, by `/proc`, on a busy machine. Each figure is from one run, and includes about 1 MB of idle writing.
 
+Both stores were written by the real 0.6.0, rolled to this release and raised to level 4, and one node was killed in the midst of its move. What was erased lay in the oldest, full files.
+
+| | 90 MB of files, 9 MB of text, 100,000 wraps | Ten times as much |
+|---|---|---|
+| Erasing a message and its photo, twice | 47 and 35 MB | 59 and 61 MB |
+| Revoking a phone with one wrap, twice | 1.1 and 1.0 MB | 1.0 and 1.2 MB |
+| The move | Under 15 s | Two minutes, most of it for wraps |
+| Chat's p99 during the move, with the kill, and afterwards | 184 and 95 ms | 105 and 40 ms |
+
+A phone with a wrap in every hundredth record is measured only in `GroupedLogTest` and `RewritingCostTest`, with small files, at two sizes.
+A leaver with two devices and 5,000 conversations left 14 files and 1.8 MB on a node, and with 50,000 it was 8 files and 9 MB, against 3,132 and 26. Both were counted after 30 s.

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.client.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Notice;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.people.Reached;

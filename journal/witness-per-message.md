@@ -1,6 +1,6 @@
 # What one message costs the witnesses
 
-The hospital's witnesses took 9.2 cores and wrote 224 MB/s. The targets were 3 and 30. **Both are missed.** Writes fell to about two fifths, and the cores hardly moved.
+The hospital's witnesses took 9.2 cores and wrote 224 MB/s. The targets were 3 and 30. **Both are missed.** What is written for heads fell to about two fifths, and the cores hardly moved.
 
 ## The count
 
@@ -39,6 +39,24 @@ Neither reaches 3 cores, so the first was built. The second was only weighed.
 | A hash is encoded in one step, and patches are sought at every third byte | 6% of an owner that was driven alone, side by side, once |
 
 Leaving an entry to others takes up to 0.9 s of the 15, if nobody else reports it. A device does so only if it has checked that the witness's head is on its own chain. Otherwise a relay could give one side of a fork an entry just before each turn, and that side would never answer.
+
+## Together
+
+`short-shift.json` at 0.12 on 12 nodes, 4 shards and 3 witnesses, three runs each in turn on an idle 32-core machine. The newer build also lodges entries early, which is no part of this entry.
+
+| | 0.6.0 | `0d15c386` |
+|---|---|---|
+| The table's log, MB/s | 23.4, 23.3, 23.4 | **7.2, 7.1, 7.2** |
+| MB that devices sent witnesses, beside 212 of messages | 295, 293, 294 | **188, 186, 188** |
+| Cores of owners | 0.55, 0.50, 0.49 | 0.49, 0.48, 0.48 |
+| Of sockets | 0.31, 0.29, 0.28 | 0.29, 0.28, 0.28 |
+| Of commits | 0.13, 0.07, 0.07 | 0.06, 0.06, 0.06 |
+| Of lodgements | 0.40, 0.38, 0.35 | 0.52, 0.54, 0.51 |
+| All | 1.60, 1.35, 1.30 | 1.49, 1.47, 1.43 |
+| All that the kernel counts as written, MB/s | 30, 31, 31 | 406, 475, 301 |
+
+The last row seems to be the new lodgements', since a witness that owns nothing shows it too. Whether those bytes reach the disk was not measured.
+The table's log alone would be 60 MB/s for the hospital. On virtual machines a quarter of the hospital took 1.9 cores where it had taken 2.6, in one run each, and again with the new lodgements.
 
 ## A lost site
 

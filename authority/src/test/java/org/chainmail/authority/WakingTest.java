@@ -32,6 +32,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.transport.Transport;
 import org.junit.jupiter.api.AfterEach;
@@ -147,6 +148,20 @@ class WakingTest {
     subscribe(bob, "/new");
     wake("bob");
     assertThat(next().path).isEqualTo("/new");
+  }
+
+  @Test
+  void theirPhoneSleepsOnWhileSomeoneIsSuspended() throws Exception {
+    subscribe(bob, "/bob");
+    subscribe(hospital.device("cy"), "/cy");
+    hospital.operator().suspend(Suspend.newBuilder().addUsers("bob"));
+
+    for (int i = 0; i < 60; i++) {
+      wake("bob");
+      wake("cy");
+    }
+
+    assertThat(List.of(next().path, next().path)).containsOnly("/cy");
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
@@ -51,9 +50,6 @@ import org.chainmail.wire.witness.Lodgements;
 final class LodgementStore {
   /** Enough for a node that has led every shard of the largest cluster. */
   private static final int MOST_BYTES = 512 * 1024;
-
-  /** A node that runs pings at least once a second. */
-  private static final long LONGEST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final ByteString KEPT =
       Lodgements.newBuilder().setAcknowledges(true).build().toByteString();
@@ -149,24 +145,22 @@ final class LodgementStore {
     onDisk(() -> keeper.tell(connection, all().setAcknowledges(true).setAcquaintance(greeting)));
     return new FrameHandler() {
       private long toldAsOf = link;
-      private long heardNanos = ticker.read();
+      private final Silences silences = new Silences(ticker);
 
       @Override
       public void onPing() {
         counts.onPing(greeting.getLink());
-        lastInUse.merge(name, link, Math::max);
-        if (endsASilence()) {
+        boolean isNewest = lastInUse.merge(name, link, Math::max) == link;
+        if (silences.onHeard()) {
           tellEveryWord();
         }
+        silences
+            .onPing()
+            .filter(_ -> isNewest)
+            .ifPresent(span -> connection.send(Lodgements.newBuilder().setSpan(span).build()));
       }
 
       // The node may have been resumed, from before words that others lodged meanwhile.
-      private boolean endsASilence() {
-        long before = heardNanos;
-        heardNanos = ticker.read();
-        return heardNanos - before > LONGEST_SILENCE_NANOS;
-      }
-
       private void tellEveryWord() {
         toldAsOf = links;
         onDisk(() -> keeper.tell(connection, all()));
@@ -186,7 +180,7 @@ final class LodgementStore {
         counts.onWord(greeting.getLink());
         // Another process of that name may have run meanwhile, and this one been resumed since.
         boolean wasOvertaken = toldAsOf < lastInUse.merge(name, link, Math::max);
-        if (endsASilence() || wasOvertaken) {
+        if (silences.onHeard() || wasOvertaken) {
           tellEveryWord();
         }
         if (isForKeeper) {

@@ -190,6 +190,22 @@ class LodgementStoreTest {
   }
 
   @Test
+  void theSecondPingAfterASilenceIsToldHowLongAgoTheLastBeforeItWas() throws IOException {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    FrameHandler link = connect(open(), channel, node);
+
+    for (int seconds : List.of(1, 1, 5, 1, 1, 1)) {
+      now = now.plusSeconds(seconds);
+      link.onPing();
+    }
+
+    assertThat(saidOn(channel))
+        .filteredOn(Lodgements::hasSpan)
+        .map(it -> List.of(it.getSpan().getLastPing(), it.getSpan().getMillis()))
+        .containsExactly(List.of(4L, 6_000L));
+  }
+
+  @Test
   void aNewLinkIsToldThePingsOfTheLastUnlessTheWitnessHasRestarted() throws IOException {
     LodgementStore store = open();
     EmbeddedChannel lost = new EmbeddedChannel();

@@ -129,10 +129,8 @@ class NoWitnessTest {
     assertGoesOnWithoutTheLastWitness(stop, ward);
   }
 
-  /** A shard that has yet to name its panel takes any one witness's word for a receipt. */
   @Test
   @Hospital.Witnesses(3)
-  @KnownIssue(failsAt = "the new shard's leader")
   void aShardThatIsAddedBesideADeadWitnessGetsALeaderAfterAStall() throws InterruptedException {
     LocalCluster cluster = hospital.cluster();
     Conversation ward = found(hospital.device("ann"), hospital.device("ben"));

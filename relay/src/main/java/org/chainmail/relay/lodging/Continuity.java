@@ -2,9 +2,12 @@ package org.chainmail.relay.lodging;
 
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -27,31 +30,55 @@ final class Continuity {
     }
   }
 
-  /** By the witness at the other end of each link, the oldest link first. */
-  private final Map<String, Doubt> doubts = new LinkedHashMap<>();
+  private record Link(long number, Doubt doubt) {}
 
-  private boolean hasHadALink;
+  /** By the witness at the other end of each link. */
+  private final Map<String, Doubt> doubts = new HashMap<>();
+
+  /** Later links have higher ones. */
+  private final Map<String, Long> numbers = new HashMap<>();
+
+  private final Map<String, Link> beforeSilence = new HashMap<>();
+  private long links;
 
   /** A process's first link owes nothing, since its replicas are readmitted by a stricter rule. */
   void onLinked(String witness, Collection<String> listed) {
-    Set<String> others = new HashSet<>(hasHadALink ? listed : Set.of());
+    Set<String> others = new HashSet<>(links > 0 ? listed : Set.of());
     others.remove(witness);
     doubts.put(witness, new Doubt(Set.copyOf(others), Set.of()));
-    hasHadALink = true;
+    numbers.put(witness, links++);
   }
 
   void onUnlinked(String witness) {
     doubts.remove(witness);
+    numbers.remove(witness);
+    beforeSilence.remove(witness);
   }
 
   /** A link that has been silent counts as a new one, to the same process. */
   void onInterrupted(String witness, Collection<String> listed) {
     boolean unbroken = isUnbroken(witness);
-    onUnlinked(witness);
+    Doubt before = doubts.get(witness);
+    if (before != null) {
+      beforeSilence.put(witness, new Link(numberOf(witness), before));
+    }
     onLinked(witness, listed);
     if (unbroken) {
       onSameProcess(witness);
     }
+  }
+
+  /** No snapshot was resumed in its last silence, so it is the old link after all. */
+  void onExcused(String witness) {
+    Link old = beforeSilence.remove(witness);
+    if (old != null) {
+      numbers.put(witness, old.number);
+      doubts.put(witness, old.doubt);
+    }
+  }
+
+  private long numberOf(String witness) {
+    return Objects.requireNonNull(numbers.get(witness));
   }
 
   /** Whether the process behind that link is older than every snapshot that is still in doubt. */
@@ -69,6 +96,7 @@ final class Continuity {
   /** An operator has given her word that no snapshot was resumed. */
   void onVouched() {
     doubts.replaceAll((_, _) -> new Doubt(Set.of(), Set.of()));
+    beforeSilence.clear();
   }
 
   /** Gives whether that was news. */
@@ -77,15 +105,19 @@ final class Continuity {
     if (own == null) {
       return false;
     }
-    boolean newer = false;
+    List<String> newer =
+        doubts.keySet().stream()
+            .filter(other -> numberOf(other) > numberOf(witness))
+            .sorted(Comparator.comparingLong(this::numberOf))
+            .toList();
     boolean news = false;
-    for (var link : doubts.entrySet()) {
-      if (newer && !link.getValue().equals(own)) {
-        own = own.joinedWith(link.getValue());
-        link.setValue(own);
+    for (String other : newer) {
+      Doubt theirs = Objects.requireNonNull(doubts.get(other));
+      if (!theirs.equals(own)) {
+        own = own.joinedWith(theirs);
+        doubts.put(other, own);
         news = true;
       }
-      newer |= link.getKey().equals(witness);
     }
     doubts.put(witness, own);
     return news;

@@ -20,6 +20,8 @@ import org.chainmail.relay.lodging.Continuity.Doubt;
  * @param answered those that have told what they hold since the node started
  * @param doubts by each that answers now, about a break before its link
  * @param gone those that have not answered for some time
+ * @param onlyPanel if the list allows just one panel of three. A shard that has none goes by that,
+ *     so that any two know of its every receipt
  */
 record Reach(
     boolean known,
@@ -28,7 +30,8 @@ record Reach(
     Set<String> live,
     Set<String> answered,
     Map<String, Doubt> doubts,
-    Set<String> gone) {
+    Set<String> gone,
+    Panel onlyPanel) {
   boolean canLodge(Panel panel) {
     return areEnoughForReceipt(live(), panel);
   }
@@ -44,7 +47,8 @@ record Reach(
     return knowsListFor(panel) && WitnessRule.exposeAnyRollback(keepers, panel, listed);
   }
 
-  boolean areEnoughForReceipt(Set<String> keepers, Panel panel) {
+  boolean areEnoughForReceipt(Set<String> keepers, Panel named) {
+    Panel panel = named.getMembersCount() == 0 && named.getIndex() == 0 ? onlyPanel : named;
     return known
         && WitnessRule.standBehind(keepers, panel, listed)
         && wouldKnowIfResumed(keepers, panel);
@@ -74,7 +78,7 @@ record Reach(
       return this;
     }
     List<String> all = Stream.concat(listed.stream(), strangers.stream()).distinct().toList();
-    return new Reach(known, fresh, all, live, answered, doubts, gone);
+    return new Reach(known, fresh, all, live, answered, doubts, gone, onlyPanel);
   }
 
   boolean hasHeardEnough(Panel panel) {

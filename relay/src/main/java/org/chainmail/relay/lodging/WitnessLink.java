@@ -20,6 +20,7 @@ import org.chainmail.wire.witness.KeeperAnswer;
 import org.chainmail.wire.witness.KeeperRequest;
 import org.chainmail.wire.witness.KeptRecord;
 import org.chainmail.wire.witness.Lodgements;
+import org.chainmail.wire.witness.PingSpan;
 import org.jspecify.annotations.Nullable;
 
 /** A node's connection to one witness, for lodgements. For one event loop. */
@@ -34,6 +35,9 @@ final class WitnessLink implements FrameHandler {
     /** The witness has had no word on it for a while, so it may have outlived a rollback. */
     void onInterrupted(WitnessLink link);
 
+    /** This node ran all through that silence, so it was not put back meanwhile. */
+    void onExcused(WitnessLink link);
+
     void onKept();
 
     void onPong(WitnessLink link);
@@ -43,6 +47,9 @@ final class WitnessLink implements FrameHandler {
   }
 
   private static final int STUCK_TICKS = 20;
+
+  /** As long a silence as a witness lets pass. No snapshot is resumed in less. */
+  private static final long MOST_UNEXPLAINED_MILLIS = 2_000;
 
   private static final int MOST_UNANSWERED_TICKS = 100;
 
@@ -68,6 +75,10 @@ final class WitnessLink implements FrameHandler {
   private int ticksSincePing;
   private long pings;
   private long pongs;
+  private long ticks;
+  private long tickOfPing;
+  private long tickOfPong;
+  private long tickOfPongBefore;
   private long answers;
   private Acquaintance acquaintance = Acquaintance.getDefaultInstance();
   private long usualNanos;
@@ -165,6 +176,7 @@ final class WitnessLink implements FrameHandler {
     if (connection == null || !heard) {
       return;
     }
+    ticks++;
     unansweredTicks += awaitedAnswers() == 0 ? 0 : 1;
     ticksSincePing += ticksSincePing == 0 ? 0 : 1;
     if (silentTicks() > MOST_UNANSWERED_TICKS) {
@@ -179,6 +191,7 @@ final class WitnessLink implements FrameHandler {
     if (connection != null && connection.isWritable() && pings == pongs) {
       ticksSincePing = Math.max(1, ticksSincePing);
       pings++;
+      tickOfPing = ticks;
       var _ = connection.channel().writeAndFlush(new PingWebSocketFrame());
     }
   }
@@ -203,6 +216,8 @@ final class WitnessLink implements FrameHandler {
   @Override
   public void onPong() {
     pongs++;
+    tickOfPongBefore = tickOfPong;
+    tickOfPong = ticks;
     ticksSincePing = 0;
     listener.onPong(this);
   }
@@ -230,10 +245,20 @@ final class WitnessLink implements FrameHandler {
     } else if (said.getRecordsFollow() > 0) {
       telling = said;
       recordsDue = said.getRecordsFollow();
+    } else if (said.hasSpan()) {
+      onSpan(said.getSpan());
     } else if (said.getAnswersCount() > 0) {
       said.getAnswersList().forEach(this::onAnswer);
     } else {
       onWhole(said);
+    }
+  }
+
+  /** It counts ticks, since a clock may be put forward when a snapshot is resumed. */
+  private void onSpan(PingSpan span) {
+    long ranMillis = (tickOfPing - tickOfPongBefore - 1) * WitnessedPositions.TICK_MILLIS;
+    if (span.getLastPing() == pings && span.getMillis() - ranMillis <= MOST_UNEXPLAINED_MILLIS) {
+      listener.onExcused(this);
     }
   }
 

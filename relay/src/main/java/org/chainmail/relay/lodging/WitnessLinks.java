@@ -15,7 +15,9 @@ import java.util.function.Predicate;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Level;
 import org.chainmail.wire.directory.DirectoryMirror;
+import org.chainmail.wire.directory.ListedWitness;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
@@ -139,7 +141,18 @@ final class WitnessLinks implements WitnessLink.Listener {
         Set.copyOf(Maps.filterValues(links, WitnessLink::isLive).keySet()),
         Set.copyOf(answered),
         continuity.doubts(),
-        Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()));
+        Set.copyOf(Maps.filterValues(silentTicks, ticks -> ticks > GONE_TICKS).keySet()),
+        onlyPanel());
+  }
+
+  private Panel onlyPanel() {
+    List<ListedWitness> listed = mirror.listedWitnesses().orElse(List.of());
+    List<String> chosen = PanelChoice.of(0, List.of(), listed, Set.of());
+    return mirror.directory().level().isAtLeast(Level.FOUR)
+            && listed.size() == PanelChoice.SIZE
+            && chosen.size() == PanelChoice.SIZE
+        ? Panel.newBuilder().addAllMembers(chosen).build()
+        : Panel.getDefaultInstance();
   }
 
   private void dial(String address) {
@@ -196,6 +209,14 @@ final class WitnessLinks implements WitnessLink.Listener {
     if (link.equals(links.get(link.address()))) {
       continuity.onInterrupted(link.address(), counted.all());
       all().stream().filter(WitnessLink::isHeard).forEach(WitnessLink::ping);
+      review();
+    }
+  }
+
+  @Override
+  public void onExcused(WitnessLink link) {
+    if (link.equals(links.get(link.address()))) {
+      continuity.onExcused(link.address());
       review();
     }
   }

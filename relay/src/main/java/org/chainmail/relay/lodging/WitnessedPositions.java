@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * whose disks were all rolled back can so find that it is behind. Thread-safe.
  */
 public final class WitnessedPositions implements OutsideRecord, MeterBinder, AutoCloseable {
-  private static final long TICK_MILLIS = 100;
+  static final long TICK_MILLIS = 100;
 
   private final EventLoopGroup thread = Transport.newGroup("witness-links", 1);
   @VisibleForTesting final EventLoop loop = thread.next();

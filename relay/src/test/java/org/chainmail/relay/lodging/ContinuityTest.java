@@ -26,6 +26,24 @@ class ContinuityTest {
   }
 
   @Test
+  void aSilenceThatIsExcusedLeavesOnlyTheDoubtFromBefore() {
+    Continuity continuity = new Continuity();
+    continuity.onLinked("a", LISTED);
+    continuity.onLinked("b", LISTED);
+    continuity.onInterrupted("a", LISTED);
+    continuity.onExcused("a");
+    continuity.onAnswer("a");
+    assertThat(continuity.doubts().values()).hasSize(2).allMatch(it -> it.unheard().isEmpty());
+
+    continuity.onUnlinked("b");
+    continuity.onInterrupted("a", LISTED);
+    continuity.onInterrupted("a", LISTED);
+    continuity.onExcused("a");
+    continuity.onExcused("a");
+    assertThat(continuity.doubts().get("a").unheard()).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
   void noWitnessCountsAsHeardThatWasLastHeardBeforeTheNodeWasResumed() {
     for (int seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);

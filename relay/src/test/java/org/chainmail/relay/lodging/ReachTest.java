@@ -11,6 +11,7 @@ import org.chainmail.relay.lodging.Continuity.Doubt;
 import org.junit.jupiter.api.Test;
 
 class ReachTest {
+  private static final Panel NO_PANEL = Panel.getDefaultInstance();
   private static final List<String> THREE = List.of("a", "b", "c");
   private static final Panel PANEL = Panel.newBuilder().addAllMembers(THREE).build();
   private static final Set<String> TWO_NEAR = Set.of("a", "b");
@@ -37,11 +38,24 @@ class ReachTest {
 
   @Test
   void aPanelThatWasReplacedNeedsAListFromTheAuthorityItself() {
-    Reach stored = new Reach(true, false, THREE, TWO_NEAR, Set.copyOf(THREE), Map.of(), Set.of());
+    Reach stored =
+        new Reach(true, false, THREE, TWO_NEAR, Set.copyOf(THREE), Map.of(), Set.of(), NO_PANEL);
 
     assertThat(stored.hasHeardEnough(PANEL)).isTrue();
     assertThat(stored.hasHeardEnough(WitnessRule.UNKNOWN)).isFalse();
     assertThat(afterABreak(Set.of()).hasHeardEnough(WitnessRule.UNKNOWN)).isTrue();
+  }
+
+  @Test
+  void aShardWithNoPanelGoesByTheOnlyOneThatTheListAllows() {
+    Map<String, Doubt> doubts = Map.of("a", new Doubt(Set.of("c"), TWO_NEAR));
+    Reach reach = new Reach(true, true, THREE, TWO_NEAR, TWO_NEAR, doubts, Set.of(), PANEL);
+    Map<String, Doubt> none = Map.of("a", new Doubt(Set.of(), Set.of()));
+    Reach calm = new Reach(true, true, THREE, TWO_NEAR, TWO_NEAR, none, Set.of(), PANEL);
+
+    assertThat(reach.canLodge(NO_PANEL)).isTrue();
+    assertThat(afterABreak(Set.of("c"), "a", "b").canLodge(NO_PANEL)).isFalse();
+    assertThat(calm.areEnoughForReceipt(Set.of("a"), NO_PANEL)).isFalse();
   }
 
   @Test
@@ -58,11 +72,11 @@ class ReachTest {
 
   private static Reach reach(List<String> listed, Set<String> live) {
     Map<String, Doubt> none = Map.of("a", new Doubt(Set.of(), Set.of()));
-    return new Reach(true, true, listed, live, live, none, Set.of());
+    return new Reach(true, true, listed, live, live, none, Set.of(), NO_PANEL);
   }
 
   private static Reach afterABreak(Set<String> unheard, String... unbroken) {
     Map<String, Doubt> doubts = Map.of("a", new Doubt(unheard, Set.of(unbroken)));
-    return new Reach(true, true, THREE, TWO_NEAR, Set.copyOf(THREE), doubts, Set.of());
+    return new Reach(true, true, THREE, TWO_NEAR, Set.copyOf(THREE), doubts, Set.of(), NO_PANEL);
   }
 }

@@ -31,6 +31,7 @@ import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.WitnessRule;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.channel.Disconnect;
@@ -361,7 +362,7 @@ class WitnessedPositionsTest {
     list(witnesses, folder);
     BlockingQueue<byte[]> first = startWitness(0);
     WitnessedPositions node = startNode();
-    await().atMost(PATIENCE).until(() -> node.canLodge(ANY));
+    await().atMost(PATIENCE).until(() -> node.canLodge(WitnessRule.OF_A_CLOSED_SHARD));
     assertThat(node.lodge(CLUSTER, Map.of(0, NEAR), allThree()).join()).isFalse();
     assertThat(node.lodged(CLUSTER, 0, allThree())).isEmpty();
 

@@ -70,13 +70,13 @@ All memories with two elections did not finish in 700 s. Seeded random runs with
 | Testing the log before standing in | One old disk closes the shard |
 | Setting aside | A leader overwrites what a replica has applied |
 
-**Not in the model:** changes of panel or of voters, five replicas, snapshots and compaction, pledges, closed shards, and a second rollback. A fence and the reading of its quorum are one step. A restart that gives up has written back to one keeper or none.
-Doubt is one flag for all nodes. A follower takes its leader's whole log, where JRaft would keep a rival entry of the same term and index. The keepers' checksums, and not Raft, are what stop that follower from leading.
+**Not in the model:** changes of voters, five replicas, snapshots and compaction, pledges, closed shards, and a second rollback. A fence and the reading of its quorum are one step. A restart that gives up has written back to one keeper or none.
+A follower takes its leader's whole log, where JRaft would keep a rival entry of the same term and index. The keepers' checksums, and not Raft, are what stop that follower from leading.
 
 ## What a second model found
 
 It [refuted the first wording](refuting-the-receipts.md) in six places, where the model assumed more than the rules said. The rules above are mended. For the checksum and the fence they now say what the model always did.
-**The other four mends are not yet modelled:** doubt that outlasts a restart, doubt for each shard, a ballot of each replica's own, and fencing at the bound on terms.
+The other four mends and a change of panel [were modelled later](standing-in.md#what-the-model-showed), and the table of states is from before that.
 
 ## Wrong guesses
 
@@ -94,7 +94,7 @@ It [refuted the first wording](refuting-the-receipts.md) in six places, where th
 
 **Availability.** Today chat goes on with two witnesses and nothing else. With six it stops if the authority's three hosts and a witness, or a zone and one more keeper, are lost at once.
 That [cannot be avoided](a-zone-that-stays-down.md#the-same-for-one-server). A leader with no keeper to spare can change back to a panel of the three witnesses, by the usual two entries, so that only losses within that second add up.
-A restart with all three of the authority's hosts down would wait too, as it does not today. So six keepers trade one promise for another, and must not be the default until that is decided.
+A restart with all three of the authority's hosts down would wait too, as it does not today. So six keepers trade one promise for another, and [no other quorums avoid that](standing-in.md#one-witness-that-stays-down-must-be-waited-for).
 
 **Bytes.** Any one keeper may be the only one left that knows of a receipt, so each of the quorum needs the bytes. If some had only positions, a restart with a server missing would sometimes have to wait for it.
 At 40,000 messages a second of about 700 bytes (computed), early words come to 56 MB/s for two keepers and 112 for four, on the network and on disk. So a leader should lodge early only where that gains: when the keepers' syncs are slow, or they are in other sites.
@@ -104,21 +104,17 @@ At 40,000 messages a second of about 700 bytes (computed), early words come to 5
 ## State
 
 The rules and the model exist, and **the servers do not use them yet.** They do [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bugs/bug-reset-beside-a-dead-witness.md), which rule 6 needs.
-`cluster vouch` ends the wait for a zone. Until step 2 it is also the only way past one missing server.
+`cluster vouch` ends the wait for a zone. It is also the only way past one missing witness.
 
 The steps left, each of which can ship by itself at level 4:
 
-0. **Model the four mends,** with doubt in each replica, and old disks mixed with resumed memory.
+0. **The four mends** are modelled.
 1. **Late words, with the swap and the fence.** A keeper stores a `Kept` for each cluster and shard, in the editions of `JointWords`. `MachineDriver.lead` fences and reads before it lodges. With no entries there is nothing to adopt. A refused leader takes the keepers' term only after a quorum has promised it.
    - Words stay signed by a node, or a witness could close a shard, and later put commands in its log.
    - The checksum must run over the whole log. Today's covers one command, and two empty ones are equal.
    - `Closing` needs each *term's* last commit, to know which tail to keep. So the nodes' own words stay, but may name only what a quorum has accepted. A fenced leader's would otherwise close the shard.
    - A change of panel needs both panels for the fence too. Add that to the model first.
-2. **Standing in,** in `Readmission.endRound`, where `floorIfNoneWentBack` is now. Read first, only to decide whether to try, or a waiting replica would use up its `Lineage` in leaps. Do not stand in while another replica hears a leader.
-   - `InboundRaft` already sets aside a replica whose applied entries a leader contradicts, but only in closed shards. Snapshots need the same.
-   - A replica must not campaign more than `TERMS_APART` past the last term that it knows to be fenced. The leap rests on that. At that bound it must fence without leading.
-   - If the shard closes before the silent replica is back, that one must drop what it applied beyond the keepers' word. This is not in the model.
-   - The meta group and the authority's have no keepers. Messages flow without the first. The second needs its own decision, since it would then depend on the witnesses.
+2. **Standing in** is [built](standing-in.md).
 3. **Early words.** `OutboundRaft` first sees an entry with its index. The opening entry holds several commands at one position, which `ShardMachine.apply`, the backups and `SetAsideReplica` must take. Entries need a ring file that is written over within the time that erasure promises, and the security page must say that witnesses see sealed bodies. `Closing` must keep a tail that a keeper holds. Then `Seconding` goes.
 4. **A keeper in its own process,** and then on the authority's hosts. It needs a port, which an upgraded site's firewall may not pass, and a certificate there. A panel should take it only once every replica reaches it.
    Nobody has yet measured whether the 1.2 s that receipts waited beside a crowd was for processors, the collector or the disk. A process of its own helps only with the collector.

@@ -57,7 +57,11 @@ public interface Keepers {
    * @param enough whether those that were needed have promised
    * @param byKeeper what each that answered now holds, though it refused
    */
-  record Answers(boolean enough, Map<String, Kept> byKeeper) {}
+  record Answers(boolean enough, Map<String, Kept> byKeeper) {
+    public long highestPromise() {
+      return byKeeper.values().stream().mapToLong(Kept::promised).max().orElse(0);
+    }
+  }
 
   /** From level 4. */
   boolean areInUse();

@@ -1,9 +1,11 @@
 package org.chainmail.consensus.replica;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
@@ -42,6 +44,7 @@ final class Closing {
   private boolean offersBackup;
   private RivalTail rivalTail = RivalTail.getDefaultInstance();
   private final Set<Position> witnessedByOthers = new HashSet<>();
+  private final Set<Position> standInsByOthers = new HashSet<>();
 
   /** Before the log is in use. */
   Closing(ReplicaContext context, ShardMachine machine) throws IOException {
@@ -104,6 +107,7 @@ final class Closing {
         Probe.newBuilder()
             .setMayHaveLostData(context.isClosed())
             .addAllWitnessed(context.isClosed() ? witnessed() : Set.of())
+            .addAllStandIns(context.isClosed() ? standIns() : Set.of())
             .setOffer(offer)
             .setRivalTail(rivalTailToTell())
             .setFromBackup(offersBackup);
@@ -148,6 +152,7 @@ final class Closing {
         return false;
       }
       witnessedByOthers.addAll(probe.getWitnessedList());
+      standInsByOthers.addAll(probe.getStandInsList());
       if (awaitsWitnesses()) {
         return false;
       }
@@ -253,6 +258,11 @@ final class Closing {
    */
   boolean isCoveredBy(ReturnRule.Floor floor, Collection<ProbeReply> replies) throws IOException {
     long applied = context.applied();
+    // No leader's entries would show it, if the machine is ahead of either log.
+    if (applied > Math.min(floor.position().getIndex(), store.last().getIndex())
+        && Overruled.mayBe(context, applied, floor.position().getTerm())) {
+      throw Overruled.noted(context);
+    }
     if (applied <= floor.position().getIndex()) {
       return true;
     }
@@ -283,6 +293,9 @@ final class Closing {
     log.error(
         "{} may lack saved entries, because a majority of its replicas lost their data", context);
     Position last = store.last();
+    overruledAfter()
+        .filter(index -> rivalTail.getAfter() == 0 || index < rivalTail.getAfter())
+        .ifPresent(index -> rivalTail = Overruled.tail(context, index));
     boolean hasRivalTail = rivalTail.getAfter() > 0;
     long kept =
         hasRivalTail ? Math.min(rivalTail.getAfter(), lastBeyondDoubt()) : lastBeyondDoubt();
@@ -301,6 +314,18 @@ final class Closing {
     }
   }
 
+  /** Others may have had receipts in the place of what this replica applied beyond. */
+  private Optional<Long> overruledAfter() throws IOException {
+    long latest = witnessed().stream().mapToLong(Position::getTerm).max().orElse(0);
+    return context.isClosed() || latest <= store.last().getTerm()
+        ? Optional.empty()
+        : Overruled.lastShared(context, standIns(), latest).filter(it -> it < lastBeyondDoubt());
+  }
+
+  private Set<Position> standIns() {
+    return Sets.union(standInsByOthers, Set.copyOf(context.witnesses().standIns()));
+  }
+
   /** Whether it would cut entries off that the witnesses may yet vouch for. */
   boolean awaitsWitnesses() {
     return !context.isClosed()
@@ -316,7 +341,11 @@ final class Closing {
   /** Before the replica is set aside. What a closed shard logs may always be given back. */
   void noteWhatMayBeGivenBack() throws IOException {
     long trusted = context.isClosed() ? store.last().getIndex() : lastBeyondDoubt();
+    Optional<Long> overruled = overruledAfter();
     store.update(state -> state.setTrustedThrough(trusted));
+    if (overruled.isPresent()) {
+      Overruled.noteRivalsAfter(context, overruled.get());
+    }
   }
 
   private Set<Position> witnessed() {

@@ -18,6 +18,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,7 @@ final class InboundRaft {
       case VOTE -> onVote(request, parse(RequestVoteRequest.parser(), request.getVote()));
       case TIMEOUT_NOW -> {
         TimeoutNowRequest now = parse(TimeoutNowRequest.parser(), request.getTimeoutNow());
-        require(node.readmission().mayLead(), "may not campaign until it has caught up");
+        require(node.readmission().mayCampaignFor(now.getTerm() + 1), "may not campaign yet");
         yield handle(context.lane(), answer -> node.handleTimeoutNowRequest(now, answer));
       }
       case INSTALL -> {
@@ -85,6 +86,11 @@ final class InboundRaft {
                 context.services().workers(),
                 answer -> {
                   onLeaderHeard(install.getTerm());
+                  if (install.getTerm() >= context.term()
+                      && install.getMeta().getLastIncludedTerm() > context.store().last().getTerm()
+                      && mayBeOverruledIn(install.getMeta().getLastIncludedTerm())) {
+                    return giveWay();
+                  }
                   return node.handleInstallSnapshot(install, answer);
                 });
         yield installing;
@@ -141,7 +147,12 @@ final class InboundRaft {
   }
 
   private Message giveWay() {
-    context.fail(HistoryChanged.diverged("the leader lacks an entry that it has applied"));
+    context.attempt(
+        () -> {
+          throw context.mayHaveRivals()
+              ? HistoryChanged.diverged("the leader lacks an entry that it has applied")
+              : Overruled.noted(context);
+        });
     return ErrorResponse.newBuilder()
         .setErrorCode(RaftError.EINVAL.getNumber())
         .setErrorMsg("it is being set aside")
@@ -163,11 +174,12 @@ final class InboundRaft {
    * it holds the last of them, as a heartbeat asks.
    */
   private boolean wouldReplaceApplied(AppendEntriesRequest append) {
-    if (!context.mayHaveRivals()) {
+    if (!context.mayHaveRivals()
+        && append.getPrevLogIndex() >= context.store().log().lastWritten()) {
       return false;
     }
     long overlap = Math.min(append.getEntriesCount(), applied() - append.getPrevLogIndex());
-    if (overlap <= 0) {
+    if (overlap <= 0 || !mayHoldARivalOf(append)) {
       return false;
     }
     AppendEntriesRequest question =
@@ -186,16 +198,32 @@ final class InboundRaft {
     return response instanceof AppendEntriesResponse reply
         && !reply.getSuccess()
         && reply.getTerm() == append.getTerm()
-        && context.mayHaveRivals()
         && installing.isDone()
         && index >= context.store().snapshotIndex()
-        && index <= Math.min(applied(), reply.getLastLogIndex());
+        && index <= Math.min(applied(), reply.getLastLogIndex())
+        && mayHoldARivalOf(append);
+  }
+
+  private boolean mayHoldARivalOf(AppendEntriesRequest append) {
+    return context.mayHaveRivals() || mayBeOverruledIn(append.getTerm());
+  }
+
+  private boolean mayBeOverruledIn(long term) {
+    try {
+      return Overruled.mayBe(context, applied(), term);
+    } catch (IOException e) {
+      context.fail(e);
+      return false;
+    }
   }
 
   /** No machine sees the entry that begins a term, but JRaft will not replace that either. */
   private long applied() {
     return Longs.max(
-        context.applied(), node.getLastAppliedLogIndex(), context.witnesses().panel().getIndex());
+        context.applied(),
+        node.getLastAppliedLogIndex(),
+        node.getLastCommittedIndex(),
+        context.witnesses().panel().getIndex());
   }
 
   /** Nobody waits for a follower to apply, so its machine's thread is woken only now and then. */

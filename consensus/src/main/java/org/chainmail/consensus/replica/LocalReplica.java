@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.keeping.Terms;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Arrival;
@@ -480,9 +481,12 @@ final class LocalReplica implements Replica {
 
   /** Only an entry of the leader's term shows that the two hold one history. */
   private boolean mayYetBeSetAside() {
-    return context.mayHaveRivals()
-        && context.services().reports().leader(context.group()).stream()
-            .anyMatch(leader -> leader.getStatus().getTerm() > context.store().last().getTerm());
+    long own = context.store().last().getTerm();
+    return context.services().reports().leader(context.group()).stream()
+        .map(leader -> leader.getStatus().getTerm())
+        .anyMatch(
+            term ->
+                context.mayHaveRivals() ? term > own : Terms.OF_A_SHARD.mayHaveLeapt(own, term));
   }
 
   /** Gives whether a handover began. */

@@ -14,7 +14,6 @@ import org.chainmail.consensus.keeping.OpeningRule;
 import org.chainmail.consensus.peer.Opening;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.OpeningEntry;
-import org.chainmail.frames.keeping.Kept;
 import org.chainmail.frames.keeping.Word;
 import org.chainmail.frames.keeping.Word.Entry;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +111,7 @@ final class Lodging {
     long promised =
         Math.max(
             OpeningRule.latest(keepers().told()).ballot(),
-            answers.enough()
-                ? 0
-                : answers.byKeeper().values().stream().mapToLong(Kept::promised).max().orElse(0));
+            answers.enough() ? 0 : answers.highestPromise());
     if (promised > term && fence(promised, Needs.A_QUORUM).enough()) {
       context.inLane(() -> node.takeTerm(promised));
     }

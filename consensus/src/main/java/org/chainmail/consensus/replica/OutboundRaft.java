@@ -68,6 +68,14 @@ final class OutboundRaft implements RpcClient {
         if (!vote.getPreVote()) {
           node.calmDown();
         }
+        if (vote.getPreVote()
+            ? !node.readmission().mayCampaignFor(vote.getTerm())
+            : !node.readmission().mayLead()) {
+          context
+              .lane()
+              .execute(() -> callback.complete(null, context.refusal("may not campaign")));
+          return;
+        }
         call(peer, call.setVote(vote.toByteString()), RequestVoteResponse.parser(), callback);
       }
       case TimeoutNowRequest now ->
@@ -147,10 +155,6 @@ final class OutboundRaft implements RpcClient {
     }
     if (context.shuns(peer)) {
       return CompletableFuture.failedFuture(context.refusal("has pledged to shun " + peer));
-    }
-    if (request.hasVote() && !node.readmission().mayLead()) {
-      return CompletableFuture.failedFuture(
-          context.refusal("may not campaign until it has caught up"));
     }
     return context
         .services()

@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.PeerReply;
@@ -73,6 +72,8 @@ final class Readmission {
   private final Closing closing;
   private final Clearance clearance;
   private final Pledges pledges;
+  private final StandIn standIn;
+  private final TermBound termBound;
   private final Map<String, Position> heard = new HashMap<>();
   private final Supplier<Position> lastPosition;
   private volatile Position floor = Positions.UNKNOWN;
@@ -96,6 +97,8 @@ final class Readmission {
     this.clearance = clearance;
     this.lastPosition = lastPosition;
     this.pledges = new Pledges(context);
+    this.standIn = new StandIn(context);
+    this.termBound = new TermBound(context);
     this.panel = openPanel();
   }
 
@@ -110,6 +113,10 @@ final class Readmission {
   /** No true leader lacks an entry that the witnesses know to be committed. */
   boolean mayLead() {
     return serving && !behindRecord;
+  }
+
+  boolean mayCampaignFor(long term) {
+    return mayLead() && termBound.allowsACampaignFor(term);
   }
 
   boolean isBehindRecord() {
@@ -171,6 +178,7 @@ final class Readmission {
             .setLast(last)
             .setPanel(openPanel())
             .setHeardTail(context.witnesses().keepers().heardTail())
+            .setWelcomesAStandIn(standIn.isWelcome())
             .setServing(serving);
     boolean leads =
         context.services().reports().state(context.self(), context.group())
@@ -221,6 +229,8 @@ final class Readmission {
     }
     if (confirmed()) {
       pledges.tick(nowNanos, () -> promised(lastPosition.get()));
+      standIn.tick();
+      termBound.tick();
     }
   }
 
@@ -405,6 +415,9 @@ final class Readmission {
         unaided
             .or(() -> ReturnRule.floor(new Answers(context.self(), placement, own, counted)))
             .orElse(null);
+    if (found == null && !serving) {
+      found = floorByStandIn(answers, round).orElse(null);
+    }
     if (found != null && serving) {
       closeIfResumedFromSnapshots(round, found, replies, afterRound);
     }
@@ -413,10 +426,7 @@ final class Readmission {
       return;
     }
     // Terms of two lineages cannot be compared, so no floor may be taken from them meanwhile.
-    disputed =
-        !context.mayHaveRivals()
-            && Lineage.isDisputed(
-                Stream.concat(Stream.of(own), replies.values().stream()).toList());
+    disputed = !context.mayHaveRivals() && Lineage.isDisputed(answers.all());
     if (disputed) {
       return;
     }
@@ -481,6 +491,22 @@ final class Readmission {
     boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
+  }
+
+  private Optional<Floor> floorByStandIn(Answers answers, Round round) throws IOException {
+    Optional<Floor> best = standIn.candidate(answers).filter(it -> !isRefuted(it, round));
+    awaitsWitnesses = best.isPresent() && round.committed.isEmpty();
+    if (best.isEmpty() || awaitsWitnesses || Lineage.isDisputed(answers.all())) {
+      return Optional.empty();
+    }
+    if (!confirmed()) {
+      return standIn.floor(answers, round.committed.orElseThrow().values());
+    }
+    if (!Positions.reaches(best.get().position(), floor) && standIn.isDue()) {
+      // Its Raft has started, and so could not take the new term.
+      throw HistoryChanged.unconfirmed("the replica that it was catching up with is silent");
+    }
+    return Optional.empty();
   }
 
   private static boolean isRefuted(Floor vouched, Round round) {

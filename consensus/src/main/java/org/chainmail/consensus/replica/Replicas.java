@@ -317,6 +317,7 @@ public final class Replicas {
           || cause instanceof RaftException
           || cause instanceof NoRoomException
           || cause instanceof OtherLineage
+          || cause instanceof Overruled
           || cause instanceof HistoryChanged)) {
         onFatal.accept(cause);
         return;
@@ -330,6 +331,7 @@ public final class Replicas {
                       ? Optional.empty()
                       : failed.legacy();
               if (cause instanceof DamageException
+                  || cause instanceof Overruled
                   || (cause instanceof HistoryChanged changed && changed.diverged())) {
                 setAside(cause);
               } else if (cause instanceof OtherLineage) {

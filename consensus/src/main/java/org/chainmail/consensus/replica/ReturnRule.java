@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
@@ -25,6 +26,16 @@ final class ReturnRule {
    * @param others by node, without this replica's own
    */
   record Answers(String self, Placement placement, ProbeReply own, Map<String, ProbeReply> others) {
+    List<ProbeReply> all() {
+      return Stream.concat(Stream.of(own), others.values().stream()).toList();
+    }
+
+    List<String> silent() {
+      return Groups.hosts(placement).stream()
+          .filter(node -> !node.equals(self) && !others.containsKey(node))
+          .toList();
+    }
+
     /** The last that any of them has applied. */
     Panel panel() {
       return others.values().stream()
@@ -51,12 +62,12 @@ final class ReturnRule {
   }
 
   /**
-   * On an operator's word that the disks of those that answer are current, Raft's majority will do.
+   * If an operator or the witnesses say that those that answer lack nothing, a majority will do.
    * Empty if any of them is known not to be.
    */
   static Optional<Floor> floorIfNoneWentBack(Answers answers) {
     List<String> voters = answers.placement.getVotersList();
-    long answering = voters.stream().filter(it -> !silent(answers).contains(it)).count();
+    long answering = voters.stream().filter(it -> !answers.silent().contains(it)).count();
     return Optional.of(floorOf(answers))
         .filter(floor -> answering >= Groups.majority(voters.size()) && !floor.lost())
         .filter(
@@ -82,7 +93,7 @@ final class ReturnRule {
    * one node, the one that holds it, and that node can go on to complete a majority later.
    */
   private static boolean allAnswered(Answers answers) {
-    return silent(answers).isEmpty();
+    return answers.silent().isEmpty();
   }
 
   /** Every voter that answered holds this replica's {@link PledgeRule pledge} to shun the rest. */
@@ -92,13 +103,7 @@ final class ReturnRule {
         voters.stream().map(answers.others::get).filter(Objects::nonNull).toList();
     return holders.size() + 1 >= Groups.majority(voters.size())
         && !holders.isEmpty()
-        && holders.stream().allMatch(reply -> reply.getPledgedList().containsAll(silent(answers)));
-  }
-
-  private static List<String> silent(Answers answers) {
-    return Groups.hosts(answers.placement).stream()
-        .filter(node -> !node.equals(answers.self) && !answers.others.containsKey(node))
-        .toList();
+        && holders.stream().allMatch(reply -> reply.getPledgedList().containsAll(answers.silent()));
   }
 
   /**

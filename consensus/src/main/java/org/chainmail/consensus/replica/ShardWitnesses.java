@@ -1,12 +1,16 @@
 package org.chainmail.consensus.replica;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.chainmail.consensus.keeping.OpeningRule;
+import org.chainmail.consensus.keeping.Terms;
 import org.chainmail.consensus.peer.Panel;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.placement.Groups;
@@ -19,6 +23,9 @@ final class ShardWitnesses {
 
   /** The index of the entry that replaces a panel. */
   private static final int PANEL_CHANGE = 1 << 12;
+
+  /** The ballot of a {@link StandIn}, and the last index that was then known to be committed. */
+  private static final int STAND_IN = 1 << 13;
 
   /** Apart, so that how far the open shard came stays known. */
   private static final int CLOSED = 1 << 15;
@@ -66,10 +73,24 @@ final class ShardWitnesses {
     return outside.lodgeWith(changes, cluster(), words, panel);
   }
 
+  /** Whether they fence this shard's terms, and so may stand in for a replica. */
+  boolean areKeepers() {
+    return !context.isClosed() && keepers.areInUse();
+  }
+
+  CompletableFuture<Boolean> noteStandIn(Panel panel, Position standIn) {
+    return outside.lodge(cluster(), Map.of(STAND_IN | shard, standIn), panel);
+  }
+
+  /** Each node's last, by the witnesses heard so far. */
+  Collection<Position> standIns() {
+    return outside.heardSoFar(cluster(), STAND_IN | shard).values();
+  }
+
   /** Every node's last commit, by the witnesses heard so far. An old map lacks the later hosts. */
   List<Position> heardSoFar() {
     return Stream.of(
-            outside.heardSoFar(cluster(), OPEN | shard),
+            sinceTheLastLeap(outside.heardSoFar(cluster(), OPEN | shard)),
             outside.heardSoFar(cluster(), CLOSED | shard),
             keepers.commits())
         .flatMap(words -> words.values().stream())
@@ -81,7 +102,7 @@ final class ShardWitnesses {
     return lodgedUnder(OPEN, panel)
         .map(
             open -> {
-              Map<String, Position> all = new HashMap<>(open);
+              Map<String, Position> all = withKeptCommits(sinceTheLastLeap(open));
               lodgedUnder(CLOSED, panel)
                   .orElse(Map.of())
                   .forEach((node, position) -> all.merge(node, position, Positions::max));
@@ -90,7 +111,7 @@ final class ShardWitnesses {
   }
 
   Optional<Map<String, Position>> lodgedWhileOpen() {
-    return lodgedUnder(OPEN, panelInLog());
+    return lodgedUnder(OPEN, panelInLog()).map(this::withKeptCommits);
   }
 
   /** None if the log has lost the entry that named it. */
@@ -105,8 +126,23 @@ final class ShardWitnesses {
     return outside
         .lodged(cluster(), PANEL_CHANGE | shard, panel)
         .map(changes -> WitnessRule.unlessReplaced(panel, changes.values()))
-        .flatMap(current -> outside.lodged(cluster(), kind | shard, current))
-        .map(words -> kind == OPEN ? withKeptCommits(words) : words);
+        .flatMap(current -> outside.lodged(cluster(), kind | shard, current));
+  }
+
+  /**
+   * A silent node's own word can come after a {@link StandIn}, and name entries that have since
+   * been adopted at another place. The keepers' word speaks for all that came before the leap.
+   */
+  private Map<String, Position> sinceTheLastLeap(Map<String, Position> words) {
+    if (!areKeepers()) {
+      return words;
+    }
+    long term = Math.max(context.term(), OpeningRule.latest(keepers.told()).ballot());
+    return Maps.filterValues(
+        words,
+        word ->
+            !Terms.OF_A_SHARD.mayHaveLeapt(word.getTerm(), term)
+                || Lineage.differs(word, Positions.of(term, word.getIndex())));
   }
 
   /** The nodes' own words come a little after those that the keepers accept. */

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.chainmail.consensus.peer.Manifest;
+import org.chainmail.consensus.peer.ReplicaState;
 
 /** The files of a replica that was set aside. Any of them may be damaged or missing. */
 public record SetAsideReplica(Path folder) {
@@ -43,9 +45,21 @@ public record SetAsideReplica(Path folder) {
     return sizes;
   }
 
-  /** A backup has none. */
+  /** A backup has none. Nor does one count that has applied a rival of the shard's history. */
   public Optional<Path> machine() {
-    return Optional.of(folder.resolve(ReplicaStore.MACHINE)).filter(Files::isDirectory);
+    return Optional.of(folder.resolve(ReplicaStore.MACHINE))
+        .filter(it -> Files.isDirectory(it) && rivalsAfter().isEmpty());
+  }
+
+  private OptionalLong rivalsAfter() {
+    try {
+      ReplicaState state = ReplicaStore.readState(folder);
+      return state.hasCutAfter() && state.hasRivalTail()
+          ? OptionalLong.of(state.getCutAfter())
+          : OptionalLong.empty();
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /** An empty place in which to rebuild a machine. */
@@ -77,7 +91,9 @@ public record SetAsideReplica(Path folder) {
     Manifest snapshot = snapshot().map(Snapshot::manifest).orElse(Manifest.getDefaultInstance());
     long start = snapshot.getPosition().getIndex();
     long through =
-        machine().isEmpty() ? Long.MAX_VALUE : ReplicaStore.readState(folder).getTrustedThrough();
+        machine().isEmpty()
+            ? rivalsAfter().orElse(Long.MAX_VALUE)
+            : ReplicaStore.readState(folder).getTrustedThrough();
     if (applied < snapshot.getLastCommand() || through <= applied) {
       return;
     }

@@ -238,8 +238,22 @@ class EarlyWordsTest {
     assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isFalse();
   }
 
+  /** Or its machine would restart empty, and then its whole log is trusted. */
+  private void snapshotLeader() {
+    cluster.commit(0, "filler" + " ".repeat(8_000));
+    await().until(() -> hasSnapshot(a));
+  }
+
+  /** One that is halted notes how far it had committed. */
+  private void killLeader() throws IOException {
+    Path disk = copyDisks(List.of(a)).get(a);
+    a.crash();
+    a.restoreDisk(disk);
+  }
+
   private static boolean hasSnapshot(TestNode node) throws IOException {
-    return !Disk.list(node.data.resolve("shard-0/snapshots")).isEmpty();
+    return Disk.list(node.data.resolve("shard-0/snapshots")).stream()
+        .anyMatch(folder -> Disk.name(folder).matches("\\d+"));
   }
 
   @Test
@@ -286,7 +300,9 @@ class EarlyWordsTest {
   @Test
   void aClosedShardKeepsWhatOnlyATailVouchesFor() throws IOException {
     create();
+    snapshotLeader();
     receiptWithNoLaterWord("dose");
+    killLeader();
     cluster.nodes.forEach(TestNode::crash);
     keepers.lost = _ -> false;
     b.wipe();
@@ -301,8 +317,9 @@ class EarlyWordsTest {
   @Test
   void andWhatItsLeadersSuccessorKnewToBeCommitted() throws IOException {
     create();
+    snapshotLeader();
     receiptWithNoLaterWord("dose");
-    a.crash();
+    killLeader();
     keepers.lost = _ -> false;
     cluster.commit(0, "later");
     List.of(b, c).forEach(TestNode::crash);

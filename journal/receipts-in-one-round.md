@@ -97,24 +97,20 @@ That [cannot be avoided](a-zone-that-stays-down.md#the-same-for-one-server). A l
 A restart with all three of the authority's hosts down would wait too, as it does not today. So six keepers trade one promise for another, and [no other quorums avoid that](standing-in.md#one-witness-that-stays-down-must-be-waited-for).
 
 **Bytes.** Any one keeper may be the only one left that knows of a receipt, so each of the quorum needs the bytes. If some had only positions, a restart with a server missing would sometimes have to wait for it.
-At 40,000 messages a second of about 700 bytes (computed), early words come to 56 MB/s for two keepers and 112 for four, on the network and on disk. So a leader should lodge early only where that gains: when the keepers' syncs are slow, or they are in other sites.
+At 40,000 messages a second of about 700 bytes (computed), early words come to 56 MB/s for two keepers and 112 for four, on the network and on disk. The plan was therefore to lodge early only where that gains, which [was dropped](early-words.md#where-it-departs-from-the-plan).
 
 **Memory of a keeper.** If a zone's keepers are resumed with their memory together with all the nodes, and the other zone that knew is cut off, nobody can tell, [as with a zone that stays down](a-zone-that-stays-down.md). That is so today too.
 
 ## State
 
-The rules and the model exist, and **the servers do not use them yet.** They do [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bugs/bug-reset-beside-a-dead-witness.md), which rule 6 needs.
+The servers use these rules at level 4, with the witnesses as the only keepers. They also [overlap their syncs](overlapping-syncs.md) and [recognise a witness that has run on](bugs/bug-reset-beside-a-dead-witness.md), which rule 6 needs.
 `cluster vouch` ends the wait for a zone. It is also the only way past one missing witness.
 
-The steps left, each of which can ship by itself at level 4:
+The steps:
 
 0. **The four mends** are modelled.
-1. **Late words, with the swap and the fence.** A keeper stores a `Kept` for each cluster and shard, in the editions of `JointWords`. `MachineDriver.lead` fences and reads before it lodges. With no entries there is nothing to adopt. A refused leader takes the keepers' term only after a quorum has promised it.
-   - Words stay signed by a node, or a witness could close a shard, and later put commands in its log.
-   - The checksum must run over the whole log. Today's covers one command, and two empty ones are equal.
-   - `Closing` needs each *term's* last commit, to know which tail to keep. So the nodes' own words stay, but may name only what a quorum has accepted. A fenced leader's would otherwise close the shard.
-   - A change of panel needs both panels for the fence too. Add that to the model first.
+1. **The swap and the fence** are [built](early-words.md).
 2. **Standing in** is [built](standing-in.md).
-3. **Early words.** `OutboundRaft` first sees an entry with its index. The opening entry holds several commands at one position, which `ShardMachine.apply`, the backups and `SetAsideReplica` must take. Entries need a ring file that is written over within the time that erasure promises, and the security page must say that witnesses see sealed bodies. `Closing` must keep a tail that a keeper holds. Then `Seconding` goes.
+3. **Early words** are [built](early-words.md), and always used.
 4. **A keeper in its own process,** and then on the authority's hosts. It needs a port, which an upgraded site's firewall may not pass, and a certificate there. A panel should take it only once every replica reaches it.
    Nobody has yet measured whether the 1.2 s that receipts waited beside a crowd was for processors, the collector or the disk. A process of its own helps only with the collector.

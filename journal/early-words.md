@@ -27,7 +27,8 @@
 | An opening holds several commands | One, joined end to end | Two encoded `Command`s so joined are one, so no machine or backup changed |
 
 A tail stops before a change of panel, and at 1 MiB or 256 entries. What follows is lodged once it fits or is committed.
-A quiet shard's commit is lodged at once, and otherwise with the next word or within 0.1 s. So disks that go back by one message close the shard as before, unless the nodes died within that time. Then the message is adopted.
+Up to four commits in each 0.1 s are lodged at once, and the rest with the next word or at the end of that time. So disks that go back by one message close a quiet shard as before. On a busy one the message may be adopted instead.
+At first only a shard that had been idle for 0.1 s lodged at once. A test that rolls back the second of two messages then once waited in vain for the shard to close, presumably since that message was adopted.
 
 With real processes, the followers were frozen, two messages sent, all servers killed, and the leader given a disk from before. The next leader adopted both, and their senders got receipts for them, once. That depends on timing, so the suite has it only with stand-in keepers (`EarlyWordsTest`).
 

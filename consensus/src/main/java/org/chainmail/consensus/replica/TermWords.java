@@ -14,6 +14,9 @@ import org.chainmail.frames.keeping.Word.Mark;
  * followers, so a receipt waits for the slower of the two. Thread-safe.
  */
 final class TermWords {
+  /** Words that tell only of a commit. */
+  private static final int SPARE_WORDS_A_TICK = 4;
+
   private record Lodged(Word word, CompletableFuture<Boolean> accepted) {}
 
   private final ReplicaContext context;
@@ -24,7 +27,7 @@ final class TermWords {
   /** The oldest first. */
   private final Deque<Lodged> lodged = new ArrayDeque<>();
 
-  private boolean isQuiet;
+  private int spareWords = SPARE_WORDS_A_TICK;
 
   TermWords(ReplicaContext context, LogMarks marks, long term) {
     this.context = context;
@@ -52,9 +55,8 @@ final class TermWords {
     }
     Word now = lodgeIfFurther(commit);
     // The next word tells of this commit, but on a quiet shard there may be none.
-    if (isQuiet) {
-      isQuiet = false;
-      lodgeIfLater(now);
+    if (spareWords > 0 && lodgeIfLater(now)) {
+      spareWords--;
     }
     while (lodged.element().word.end().index() < now.committed().index()) {
       lodged.remove();
@@ -70,7 +72,8 @@ final class TermWords {
   synchronized void tick() {
     Commit commit = marks.commit();
     if (isCurrent()) {
-      isQuiet = !lodgeIfLater(lodgeIfFurther(commit));
+      spareWords = SPARE_WORDS_A_TICK;
+      lodgeIfLater(lodgeIfFurther(commit));
     }
   }
 

@@ -1,7 +1,7 @@
 """In a cluster with one witness, all three nodes crash, and two return with their disks. CONTROL=1: the third had died ten seconds earlier."""
 from harness import *
 
-up()
+up("--witnesses", 1)
 ward = new_ward("ada", "ben")
 dev("ada", "send", ward, "hello")
 assert settled()  # A third that was slow to start may still be shunned, and so not be awaited.

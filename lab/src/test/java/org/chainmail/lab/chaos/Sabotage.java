@@ -60,6 +60,7 @@ enum Sabotage {
   private static void ignoreTheWitness(Path classes) throws IOException {
     rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
     rewrite(classes, "org.chainmail.consensus.replica.Clearance", "refutes", answer(false));
+    rewrite(classes, "org.chainmail.consensus.replica.Lodging", "usesKeepers", answer(false));
   }
 
   private static CodeTransform allowRepeatedSeqs() {

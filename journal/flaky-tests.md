@@ -61,3 +61,7 @@ A model that had written none of these changes reviewed each.
 
 `LeaderLossTest` sabotages deduplication, and needs a retry to land before its sender learns that the first try did. It failed in two whole runs of four. We first blamed the leader's replay of missed pushes, and
 took that out of the sabotaged relay, but it failed again. The kept records then showed the sender saved two round trips after it connected, which is a read. The sabotaged relay now takes 2 s over a read. The assertion is unchanged.
+
+## A port that was its own lock
+
+`SampleProxyTest` could not bind its name server. `Ports` holds the first UDP port of each block as a lock, and also gave that number out, once in 50 times. It now skips it.

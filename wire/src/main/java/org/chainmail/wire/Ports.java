@@ -29,10 +29,10 @@ public final class Ports {
 
   private Ports() {}
 
-  /** One port. */
+  /** One port, which is free for UDP too: a block's first is its lock. */
   public static synchronized int free() {
     if (nextSingle % BLOCK == 0) {
-      nextSingle = freeBlock(BLOCK);
+      nextSingle = freeBlock(BLOCK) + 1;
     }
     return nextSingle++;
   }

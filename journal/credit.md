@@ -61,6 +61,22 @@ It replaced `Window`, with its calm rate, its quickest path, its giving way and 
   Sends were not among them, by the trace. That this was the cause is inferred, and `TurnstileTest` shows the effect.
 - **A budget of 2,048.** Shares are rounded up to whole probes, so over 200 ms gathered in the test's leader.
 
+## Measured
+
+`ac2b86ee`, which has windows, and `dae3e5f6` took turns three times on a 32-core machine that ran nothing else. The later commit also has early words, relief for gateways and the witnesses' changes, so **credit was not timed by itself.**
+The host spoiled the first pair, whose cores waited 77 and 29 s for it. Times are in ms, and no run had a violation.
+
+| | Windows | Credit, and the rest |
+|---|---|---|
+| `brief-surge.json` at a tenth, with the relay on four cores: p99 at twice the peak | 9,273 (spoiled), 843, 7,467 | 10,019 (spoiled), 4,235, 4,760 |
+| Saved a second, of 8,000 | 5,931, 7,915, 6,544 | 5,454, 6,862, 6,853 |
+| p99 at the peak before it | 118, 83, 58 | 1,599, 75, 81 |
+| `cut-site.json` with the nodes on ten cores: p99 while a site is cut off | 47,219 (spoiled), 1,030, 882 | 1,231 (spoiled), 1,340, 3,039 (the generator was 1.2 s late) |
+| p99 once it is back | 37,454, 1,969, 1,655 | 6,423, **4,059, 4,102** |
+
+**No gain is shown in an overload, and the heal is twice as bad as it was.** Its worst second was 5.6 s, against 3.2 and 3.9. It lasts about as long, 13 or 14 s against 11 or 14. The longest waits were at turnstiles, for up to 10 s.
+The cause was not found. The relay's cores are full in that case, so it may be that early words cost more of them, or that a backlog of reads now gets too little credit.
+
 ## What it gives up
 
 A fixed budget fills a path of 180 ms at 10,000 sends a second, and no more. A window could grow to 4,096 for each loop.

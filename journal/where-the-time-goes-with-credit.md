@@ -93,3 +93,18 @@ Corretto's AES-GCM sealed a push in 0.86 µs against the JDK's 1.1 to 1.5, with 
 
 **A process's `write_bytes` overstates its logs.** The kernel counts a whole cached folio for each small write into it. In a file that was zeroed a megabyte at a time, 9 KB appends counted as 741 KB each, and as 13 KB if it was zeroed in pages. Both took the same time to write and sync.
 A store's log wrote 3 MB a second and was charged 74. The disk's own counters were not read.
+
+## Noisy hosts on one machine
+
+0.6.0 and `beb4c916` took turns on a 32-core machine that ran nothing else: 0.12 of the hospital on 6 stores, 4 shards and 6 gateways. Two servers lost 38% and 20% of their time, and one stalled every 10 s.
+Each cell is 0.6.0 and then the new build, each with its own generator. No run had a violation.
+
+| Seed | p99 | Worst second | Changes of leader | Devices taken over | Relay cores | Seconds that the cores waited for the host |
+|---|---|---|---|---|---|---|
+| 1, with 0.6.0's run spoiled | 244; 322 | 1,004; 1,492 | 1; 3 | 6,065; 17,142 | 9.3; 10.2 | 68; 7 |
+| 2 | 142; 180 | 379; 563 | 3; 10 | 3,034; 12,738 | 9.4; 9.8 | 2; 1 |
+| 3 | 370; 163 | 967; 478 | 0; 2 | 9,769; 26,077 | 8.6; 9.4 | 1; 1 |
+
+**Two seeds of three are worse, and none meets the targets** of no second over 300 ms and a p99 within a half of the calm one, which was 53 to 57 in earlier runs.
+Stalls of gateways cost 224 to 478 ms where they cost up to 1,004. But the worst seconds of seeds 1 and 2 are a race of 300 senders and a store's stall, and both are worse than in 0.6.0.
+Leaders and devices move far more often. Whether that pays has not been timed.

@@ -142,7 +142,8 @@ class UnwitnessedLeaderTest {
     assertThat(shown).containsExactly("give dose");
     answers.getLast().complete(true);
     leader.show(9, () -> shown.add("a read"));
-    assertThat(shown).containsExactly("give dose", "stop dose", "a read");
+    // A commit is reported before the applying thread listens for its answer.
+    await().until(() -> List.copyOf(shown), List.of("give dose", "stop dose", "a read")::equals);
   }
 
   @Test

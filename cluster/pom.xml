@@ -29,4 +29,20 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../deploy</directory>
+        <targetPath>org/chainmail/cluster/install</targetPath>
+        <includes>
+          <include>chainmail-*</include>
+          <include>nginx.conf</include>
+          <include>alerts.yml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

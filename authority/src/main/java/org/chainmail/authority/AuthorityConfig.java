@@ -51,6 +51,10 @@ public record AuthorityConfig(
 
   /** Reads {@code authority.toml}. */
   public static Settings settings(Path file) throws IOException {
+    return withNoOthers(Settings.read(file));
+  }
+
+  public static Settings withNoOthers(Settings settings) throws Settings.Mistake {
     Stream<String> own =
         Stream.of(
             "data",
@@ -65,8 +69,8 @@ public record AuthorityConfig(
             "hosts",
             "suspension_days",
             "primary");
-    return Settings.load(
-        file, Stream.concat(own, BrowserConfig.SETTINGS.stream()).toArray(String[]::new));
+    return settings.allowOnly(
+        Stream.concat(own, BrowserConfig.SETTINGS.stream()).toArray(String[]::new));
   }
 
   public static AuthorityConfig of(Settings settings) throws IOException {

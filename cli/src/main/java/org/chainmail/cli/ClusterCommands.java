@@ -125,7 +125,7 @@ final class ClusterCommands {
               if (name == null || !zone.isEmpty()) {
                 throw misuse("with --config, name the NODE, and set its zone in the file");
               }
-              yield config.node(name);
+              yield config.node(name).spec();
             }
           };
       session.send(ClusterCommand.newBuilder().setAddNode(node));
@@ -237,7 +237,7 @@ final class ClusterCommands {
       HostAndPort node =
           switch (session.target()) {
             case Target.Folder(var cluster) -> cluster.server(name).address();
-            case Target.Listed(var config) -> ClusterAdmin.addressOf(config.node(name));
+            case Target.Listed(var config) -> ClusterAdmin.addressOf(config.node(name).spec());
           };
       String path = folder.toAbsolutePath().toString();
       ClusterCommand backup = ClusterCommand.newBuilder().setBackupTo(path).build();

@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.install.ClusterFile;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.consensus.admin.ClusterCommand;
@@ -39,7 +41,7 @@ abstract class OperatorAction extends Action {
   sealed interface Target {
     record Folder(LocalCluster cluster) implements Target {}
 
-    record Listed(OperatorConfig config) implements Target {}
+    record Listed(ClusterFile config) implements Target {}
   }
 
   /** A way to reach the target's nodes. */
@@ -72,7 +74,7 @@ abstract class OperatorAction extends Action {
     private List<HostAndPort> nodes() {
       return switch (target) {
         case Target.Folder(var cluster) -> cluster.reachableNodes();
-        case Target.Listed(var config) -> config.addresses();
+        case Target.Listed(var config) -> config.addresses(Server.Kind.NODE);
       };
     }
   }
@@ -84,7 +86,7 @@ abstract class OperatorAction extends Action {
     Target target =
         file == null || spec.commandLine().getParseResult().hasMatchedOption("--dir")
             ? new Target.Folder(dir.open())
-            : new Target.Listed(OperatorConfig.load(file));
+            : new Target.Listed(ClusterFile.load(file));
     Identity operator =
         switch (target) {
           case Target.Folder(var cluster) -> cluster.operator();

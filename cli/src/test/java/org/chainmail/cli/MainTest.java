@@ -12,6 +12,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.install.ClusterFile;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.relay.NodeConfig;
 import org.chainmail.wire.identity.Issuer;
@@ -99,7 +101,7 @@ class MainTest {
     String example = Files.readString(Path.of("../deploy/cluster.toml"));
     Path file = folder.resolve("cluster.toml");
     Files.writeString(file, "\ufeff" + example.replace("\n", "\r\n"));
-    assertThat(OperatorConfig.load(file).addresses())
+    assertThat(ClusterFile.load(file).addresses(Server.Kind.NODE))
         .hasSize(3)
         .contains(HostAndPort.fromString("relay2.example.org:7400"));
 

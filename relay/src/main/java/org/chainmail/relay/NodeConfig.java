@@ -41,30 +41,32 @@ public record NodeConfig(
     NodeBuckets.Addresses buckets,
     Contention.Policy contention) {
   public static NodeConfig load(Path file) throws IOException {
-    Settings settings =
-        Settings.load(
-            file,
-            "identity",
-            "data",
-            "listen",
-            "device_port",
-            "peer_port",
-            PublicTls.CERTIFICATE,
-            PublicTls.KEY,
-            "metrics_port",
-            "authority",
-            "peers",
-            "gateway_threads",
-            "max_connections",
-            "socket_memory_mib",
-            "storage_memory_mib",
-            "min_free_mib",
-            "max_user_mib",
-            "snapshot_every_bytes",
-            "backup",
-            "backup_keep_days",
-            "files",
-            "contention");
+    return of(Settings.read(file));
+  }
+
+  public static NodeConfig of(Settings settings) throws IOException {
+    settings.allowOnly(
+        "identity",
+        "data",
+        "listen",
+        "device_port",
+        "peer_port",
+        PublicTls.CERTIFICATE,
+        PublicTls.KEY,
+        "metrics_port",
+        "authority",
+        "peers",
+        "gateway_threads",
+        "max_connections",
+        "socket_memory_mib",
+        "storage_memory_mib",
+        "min_free_mib",
+        "max_user_mib",
+        "snapshot_every_bytes",
+        "backup",
+        "backup_keep_days",
+        "files",
+        "contention");
     if (settings.addresses("authority").isEmpty()) {
       throw settings.mistake("authority", "must give the authority's host:port");
     }

@@ -1,5 +1,7 @@
 package org.chainmail.wire;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +24,6 @@ import org.tomlj.Toml;
 import org.tomlj.TomlArray;
 import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
-import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
 
 /** A TOML file, or one table of it. Every mistake is reported with the setting's name and line. */
@@ -41,19 +43,32 @@ public final class Settings {
   private final Path file;
   private final TomlTable table;
 
+  /** Where its settings are written in the file. */
+  private final List<TomlTable> sources;
+
   private Settings(Path file, TomlTable table) {
+    this(file, table, List.of(table));
+  }
+
+  private Settings(Path file, TomlTable table, List<TomlTable> sources) {
     this.file = file;
     this.table = table;
+    this.sources = sources;
   }
 
   /** Refuses any top-level setting or table that is not among {@code known}. */
   public static Settings load(Path file, String... known) throws IOException {
+    return read(file).allowOnly(known);
+  }
+
+  /** For a caller that goes on to {@link #allowOnly}. */
+  public static Settings read(Path file) throws IOException {
     TomlParseResult parsed = parse(file);
     if (parsed.hasErrors()) {
       TomlParseError error = parsed.errors().getFirst();
       throw new Mistake(file + ", line " + error.position().line() + ": " + error.getMessage());
     }
-    return new Settings(file, parsed).allowOnly(known);
+    return new Settings(file, parsed);
   }
 
   private static TomlParseResult parse(Path file) throws IOException {
@@ -64,8 +79,46 @@ public final class Settings {
     }
   }
 
-  public static String line(String key, String text) {
-    return "%s = \"%s\"".formatted(key, Toml.tomlEscape(text));
+  public static String line(String key, Object value) {
+    return Toml.joinKeyPath(List.of(key)) + " = " + toToml(value);
+  }
+
+  /** A text, a number, or a list or map of such, on one line. */
+  public static String toToml(Object value) {
+    return switch (value) {
+      case Number _, Boolean _ -> value.toString();
+      case List<?> items -> items.stream().map(Settings::toToml).collect(joining(", ", "[", "]"));
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .map(it -> line(it.getKey().toString(), it.getValue()))
+              .collect(joining(", ", "{ ", " }"));
+      default -> "\"" + Toml.tomlEscape(value.toString()) + "\"";
+    };
+  }
+
+  /** In the file's order, with lists for arrays and maps for tables. */
+  public Map<String, Object> values() {
+    return valuesOf(table);
+  }
+
+  private static Map<String, Object> valuesOf(TomlTable table) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    table.entrySet().forEach(it -> values.put(it.getKey(), plain(it.getValue())));
+    return values;
+  }
+
+  private static Object plain(Object value) {
+    return switch (value) {
+      case TomlArray array -> array.toList().stream().map(Settings::plain).toList();
+      case TomlTable table -> valuesOf(table);
+      default -> value;
+    };
+  }
+
+  /** Settings that were made from tables of one file. A mistake gets its line in the first. */
+  public static Settings madeFrom(List<Settings> tables, String toml) {
+    return new Settings(
+        tables.getFirst().file, Toml.parse(toml), tables.stream().map(it -> it.table).toList());
   }
 
   public Settings allowOnly(String... known) throws Mistake {
@@ -186,7 +239,14 @@ public final class Settings {
 
   /** Empty if the table is absent. */
   public Settings table(String key) throws Mistake {
-    return new Settings(file, has(key) ? value(key, TomlTable.class, "a [table]") : Toml.parse(""));
+    return new Settings(
+        file,
+        has(key) ? value(key, TomlTable.class, "a [table]") : Toml.parse(""),
+        sources.stream()
+            .map(source -> source.get(List.of(key)))
+            .filter(TomlTable.class::isInstance)
+            .map(TomlTable.class::cast)
+            .toList());
   }
 
   /** Empty unless the setting is a list that holds a table. Then it must hold nothing else. */
@@ -206,8 +266,13 @@ public final class Settings {
 
   /** For a caller's own checks. */
   public Mistake mistake(String key, String problem) {
-    TomlPosition position = table.inputPositionOf(List.of(key));
-    String line = position == null ? "" : ", line " + position.line();
+    String line =
+        sources.stream()
+            .map(source -> source.inputPositionOf(List.of(key)))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(position -> ", line " + position.line())
+            .orElse("");
     return new Mistake(file + line + ": '" + Toml.tomlEscape(key) + "' " + problem);
   }
 

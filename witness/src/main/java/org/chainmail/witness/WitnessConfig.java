@@ -36,7 +36,23 @@ public record WitnessConfig(
   /** About what its one thread for sockets can serve at the peak. */
   public static final int DEFAULT_MAX_DEVICES = 40_000;
 
-  static WitnessConfig from(Settings settings) throws Settings.Mistake {
+  public static WitnessConfig from(Settings settings) throws Settings.Mistake {
+    settings.allowOnly(
+        "identity",
+        "data",
+        "listen",
+        "port",
+        PublicTls.CERTIFICATE,
+        PublicTls.KEY,
+        "metrics_port",
+        "authority",
+        "witnesses",
+        "partition",
+        "round_ms",
+        "max_devices");
+    if (settings.addresses("authority").isEmpty()) {
+      throw settings.mistake("authority", "is missing; it must be \"host:port\"");
+    }
     List<HostAndPort> witnesses = settings.addresses("witnesses");
     int longest = (int) LONGEST_ROUND.toMillis();
     return new WitnessConfig(

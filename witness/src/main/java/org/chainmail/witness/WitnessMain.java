@@ -13,7 +13,6 @@ import org.chainmail.wire.Settings;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.monitor.Monitor;
-import org.chainmail.wire.transport.PublicTls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,27 +31,10 @@ public final class WitnessMain {
 
   /** Returns only by failing. */
   public static void run(Path file) throws IOException {
-    Settings settings =
-        Settings.load(
-            file,
-            "identity",
-            "data",
-            "listen",
-            "port",
-            PublicTls.CERTIFICATE,
-            PublicTls.KEY,
-            "metrics_port",
-            "authority",
-            "witnesses",
-            "partition",
-            "round_ms",
-            "max_devices");
+    Settings settings = Settings.read(file);
     WitnessConfig config = WitnessConfig.from(settings);
     Optional<Integer> metricsPort = settings.optionalPort("metrics_port");
     List<HostAndPort> authority = settings.addresses("authority");
-    if (authority.isEmpty()) {
-      throw settings.mistake("authority", "is missing; it must be \"host:port\"");
-    }
     Identity identity = Identity.load(settings.path("identity"));
     PrometheusMeterRegistry registry = Monitor.newRegistry();
     DirectoryMirror mirror =

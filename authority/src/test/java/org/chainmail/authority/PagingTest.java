@@ -24,8 +24,12 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.FindProvided;
 import org.chainmail.wire.authority.GoOffDuty;
 import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.Profile;
+import org.chainmail.wire.authority.Provided;
+import org.chainmail.wire.authority.Provision;
 import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.Summons;
 import org.chainmail.wire.authority.SummonsReport;
@@ -106,6 +110,47 @@ class PagingTest {
     }
     await().atMost(60, SECONDS).until(() -> report(alice).getPagedCount() > 0);
     assertThat(report(alice).getPagedList()).containsExactly("bob");
+  }
+
+  @Test
+  void whomTheIdentitySystemHasSuspendedIsNeitherCalledNorPagedUntilThatIsUndone()
+      throws Exception {
+    Provision.Builder bob = Provision.newBuilder().setLogin("bob").setName("Bob").setActive(true);
+    provide(bob);
+    subscribed("bob");
+    subscribed("cleo");
+    setActive(bob, false);
+
+    summon("bob", "cleo");
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(pushes.poll(60, SECONDS)).isEqualTo("/cleo");
+    }
+    await().atMost(60, SECONDS).until(() -> report(alice).getPagedCount() > 0);
+    assertThat(pages).isNotEmpty().allMatch(page -> page.body.contains("cleo"));
+    assertThat(report(alice).getPagedList()).containsExactly("cleo");
+    assertThat(report(alice).getUnwokenList()).contains("bob");
+
+    setActive(bob, true);
+
+    await().atMost(60, SECONDS).until(() -> pushes.contains("/bob"));
+    await().atMost(60, SECONDS).until(() -> report(alice).getPagedList().contains("bob"));
+  }
+
+  private void setActive(Provision.Builder person, boolean active) throws IOException {
+    FindProvided.Builder one = FindProvided.newBuilder().setId(person.getLogin()).setLimit(1);
+    Profile now =
+        hospital
+            .operator()
+            .provided(AuthorityRequest.newBuilder().setFindProfiles(one))
+            .getProfiles(0);
+    provide(person.setUser(person.getLogin()).setVersion(now.getVersion()).setActive(active));
+  }
+
+  private void provide(Provision.Builder word) throws IOException {
+    Provided answer =
+        hospital.operator().provided(AuthorityRequest.newBuilder().setProvision(word));
+    assertThat(answer.getWhy()).isEmpty();
   }
 
   @Test

@@ -160,7 +160,7 @@ final class ConversationFinder {
     return WHOLE_ID.matcher(name).matches() || startsId(name, found.id());
   }
 
-  /** The user has been shown messages there, and so can answer them by title. */
+  /** The user has been shown messages there, or that it has none, and so can write by title. */
   void onRead(Conversation conversation) {
     if (!isNoted(READ, conversation.id())) {
       note(READ, conversation.id());

@@ -128,7 +128,8 @@ final class ReadCommand extends DeviceAction {
     }
     playback.startAt(start);
     printNew(playback, shown);
-    if (printedMessage) {
+    boolean wasShownWhole = start == 0 && caughtUp && hasKeys;
+    if (printedMessage || wasShownWhole) {
       new ConversationFinder(this, device).onRead(conversation);
     }
     if (!caughtUp) {

@@ -37,7 +37,7 @@ Work on a request is straight-line code that is run again until it has every ans
 - **Changes have no dates.** A tag that was made while this device was off must be replaced, and one that was made while the request waited must not. A device that is not caught up asks the relay as the request is given, and takes what it learns within 5 s as earlier.
   So it can replace a colleague's change from those 5 s, and one that needs longer to catch up can be refused needlessly.
   At first every device had those 5 s, and a stall of one second let a waiting tag replace a colleague's later one (`StalledTagTest`). Now a device that is connected and caught up takes all that it learns afterwards as later.
-  That refuses a change whose rival was saved just before it, but had not yet reached the device.
+  That refuses a change whose rival was saved just before it, but had not yet reached the device. [The leader now tells a change's age](ages-of-changes.md), which replaces all this.
 - **A file that is not read** would hold up a STOP for as long as its expiry. It fails after 5 s, if another process waits behind it. An upload is not cut short, so later sends in its conversation wait for it.
 - **A giver that dies before its file is saved** takes its later requests in that conversation with it. Letting them go was the first idea. A bot repeats its requests after a crash, and the first would then have landed last, unmarked.
 - **A removal beside an addition** that a colleague has overruled meanwhile is made without that addition. That is how things would stand had it not waited.

@@ -46,7 +46,7 @@ final class ChangeCommands {
     @Override
     final int run(Device device) throws Exception {
       Deed deed = deed();
-      SendId place = device.requests().keepPlace(name);
+      SendId place = device.requests().keepPlaceForChange(name);
       Conversation named = findToWrite(device, name);
       Request request = Messages.request(named.id(), deed, SendOptions.DEFAULT, named);
       Send change = device.requests().submit(request, place, FileSource.NONE);

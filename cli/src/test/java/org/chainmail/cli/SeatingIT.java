@@ -137,6 +137,34 @@ class SeatingIT extends SharedWard {
   }
 
   @Test
+  void aTitleLeadsToAnEmptyWardOnceThatIsReadButNotToOneWhoseMessagesWereLeftOut() {
+    ward.create("ann", "Still empty", "bob");
+    assertThat(ward.as("bob", "send", "Still empty", "first").exitsWith(Exit.ERROR).err())
+        .contains("read it first");
+
+    ward.as("bob", "read", "Still empty").succeeds();
+
+    assertThat(ward.as("bob", "send", "Still empty", "first").succeeds().out())
+        .contains("saved at 1");
+    ward.as("ann", "add", "Still empty", "cy").succeeds();
+    ward.as("cy", "read", "Still empty", "--last=0").succeeds();
+    assertThat(ward.as("cy", "send", "Still empty", "second").exitsWith(Exit.ERROR).err())
+        .contains("read it first");
+  }
+
+  @Test
+  void aCommandReplacesTheTagThatItsDeviceMissed() {
+    String chat = ward.create("ann", "Bay 2", "bob");
+    ward.as("ann", "add", chat, "bob", "--admin").succeeds();
+    ward.as("bob", "read", chat).succeeds();
+    ward.as("ann", "tag", chat, "--patient=Ada Lind", "--patient-number=H1").succeeds();
+
+    ward.as("bob", "tag", chat, "--patient=Bo Lind", "--patient-number=H2").succeeds();
+
+    assertThat(ward.as("ann", "status", chat).succeeds().out()).contains("Bo Lind");
+  }
+
+  @Test
   void aNameThatIsBothATitleAndARoleLeadsToNeither() {
     String titled = ward.create("bob", "Outreach", "ann");
     String[] early = {"send", "Outreach", "early", "--urgent", "--id=" + "cd".repeat(16)};

@@ -34,6 +34,13 @@ public final class Requests {
     return place;
   }
 
+  /** The same for a tag or a change of members. */
+  public SendId keepPlaceForChange(String name) {
+    SendId place = SendId.random();
+    thread.tell(core -> core.requests().keepPlaceForChange(place, name));
+    return place;
+  }
+
   public void release(SendId place) {
     thread.tell(core -> core.requests().release(place));
   }

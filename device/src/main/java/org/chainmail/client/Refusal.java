@@ -40,7 +40,7 @@ public enum Refusal {
   PATIENT_CHANGED("the conversation's patient is no longer the one it was written under"),
   CORRECTED_SINCE("the version that it replaces or answers has since been corrected or withdrawn"),
   CHANGED_SINCE(
-      "it would undo a change of title, patient or members that was made while it waited"),
+      "it would undo a change of title, patient or members that may have been made while it waited"),
   NO_LONGER_PRIVATE("it was for one colleague, and this is no longer a chat with them alone"),
   ROLE_ENDED("the role has been ended, so nobody is on call for it"),
   NOTICES_ONLY("a channel of notices takes nothing but notices, and keeps its title"),

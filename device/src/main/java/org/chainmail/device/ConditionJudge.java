@@ -1,8 +1,11 @@
 package org.chainmail.device;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Refusal;
@@ -24,13 +27,26 @@ import org.chainmail.device.sending.CopiedStore;
 import org.chainmail.device.sending.UnclaimedChanges;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.protocol.UserId;
 
 /** Says whether a send's conditions hold, by what the device has verified. */
-record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
+final class ConditionJudge implements ConditionCheck.Judge {
+  /** A new key may open a version that the reading has passed over. */
+  private record Kept(ConversationReading reading, int keys) {}
+
+  private final DeviceParts parts;
+
+  /** A send is judged for each position, and must be signed before another takes that. */
+  private final Map<ConversationId, Kept> readings = new HashMap<>(0);
+
+  ConditionJudge(DeviceParts parts) {
+    this.parts = parts;
+  }
+
   @Override
   public Verdict judge(Outgoing send, ConversationState state) {
     for (Condition condition : send.conditions()) {
@@ -100,15 +116,19 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
     };
   }
 
-  /** This device's own changes came earlier, since they share its queue. */
   boolean undoes(Outgoing.Intent change, Place since) {
+    return othersStepsAfter(since).anyMatch(step -> undoes(change, step));
+  }
+
+  /** This device's own changes came earlier, since they share its queue. */
+  Stream<RosterStep> othersStepsAfter(Place since) {
     Hash own = parts.setup.signer().certificate().device().id();
     return parts.wardParts.line(since.part()).stream()
         .flatMap(
             part ->
                 new ConversationHistory(part, parts)
                     .rosterStepsAfter(part.equals(since.part()) ? since.index() : 0).stream())
-        .anyMatch(step -> !step.device().equals(own) && undoes(change, step));
+        .filter(step -> !step.device().equals(own));
   }
 
   private boolean undoes(Outgoing.Intent change, RosterStep step) {
@@ -155,12 +175,22 @@ record ConditionJudge(DeviceParts parts) implements ConditionCheck.Judge {
         || part.tryBetween(index, index).isEmpty()) {
       return Optional.empty();
     }
-    Annotations said = new ConversationReading(parts.user(), part).annotationsSince(index, summary);
+    Annotations said = readingOf(place.part(), part).annotationsSince(index, summary);
     return Optional.of(
         part.messageAt(index)
             .filter(version -> version.hash().equals(hash))
             .map(version -> said.successorOf(version).orElseGet(() -> said.completed(version)))
             .filter(test)
             .isPresent());
+  }
+
+  private ConversationReading readingOf(ConversationId id, ConversationHistory part) {
+    int keys = part.parts().stream().mapToInt(it -> part.of(it).keys().size()).sum();
+    Kept kept = readings.get(id);
+    if (kept == null || kept.keys != keys) {
+      kept = new Kept(new ConversationReading(parts.user(), part), keys);
+      readings.put(id, kept);
+    }
+    return kept.reading;
   }
 }

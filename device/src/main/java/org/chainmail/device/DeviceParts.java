@@ -190,7 +190,7 @@ final class DeviceParts {
             new KeyWrapper(steps, revocations, clock, decrees),
             background,
             warrants,
-            new ConditionJudge(this));
+            () -> new ConditionJudge(this));
     spareKeys =
         new SpareKeys(
             setup.signer(),

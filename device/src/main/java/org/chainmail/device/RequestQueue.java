@@ -17,7 +17,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.store.Outgoing;
-import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Attempt;
@@ -50,9 +49,6 @@ public final class RequestQueue {
 
   /** For how long a file that is still being read may hold up another process. */
   private static final long READING_MILLIS = 5000;
-
-  /** Changes have no dates. A device that is behind takes those it learns this soon as earlier. */
-  private static final long PROMPTLY_MILLIS = 5000;
 
   private final DeviceCore device;
   private final DeviceParts parts;
@@ -91,8 +87,10 @@ public final class RequestQueue {
   /** In a {@linkplain #keepPlace place}, it counts as given when that was taken. */
   public void submit(Request given, Optional<SendId> place, FileSource file, SendWatcher watcher) {
     Optional<Waiting> first = stored.find(given.id());
-    Duration age = place.map(attempts::get).map(Attempt::waited).orElse(given.options().age());
-    Request request = known().fixedIn(given.with(given.options().withAge(age)));
+    Optional<Attempt> kept = place.map(attempts::get);
+    Duration age = kept.map(Attempt::waited).orElse(given.options().age());
+    Request request =
+        known().fixedIn(given.with(given.options().withAge(age)), kept.map(Attempt::request));
     Attempt attempt = new Attempt(Waiting.givenNow(request, givers.self(), steps), steps, task);
     attempt.watchedBy(watcher, file);
     if (first.isPresent()) {
@@ -104,7 +102,6 @@ public final class RequestQueue {
       }
     } else {
       unsent().withdrawNotice(request.id());
-      askWhatCameEarlier(request);
       if (place.isPresent() || holdsUp(request.to()) || !hasEnded(attempt, new Overtaking(parts))) {
         stored.put(place.orElse(request.id()), attempt.waiting());
         attempts.put(request.id(), attempt);
@@ -116,8 +113,17 @@ public final class RequestQueue {
 
   /** For a command that has yet to look a name up. It ends with this process. */
   public void keepPlace(SendId place, String name) {
+    submit(placeFor(place, name), SendWatcher.NONE);
+  }
+
+  /** The same for a tag or a change of members, which must undo none that is made meanwhile. */
+  public void keepPlaceForChange(SendId place, String name) {
+    submit(placeFor(place, name).requiring(known().headsUnder(name)), SendWatcher.NONE);
+  }
+
+  private static Request placeFor(SendId place, String name) {
     SendOptions options = SendOptions.DEFAULT.withId(place).withExpiry(Duration.ofDays(365));
-    submit(new Request(new Address.Typed(name), new Deed.KeepPlace(), options), SendWatcher.NONE);
+    return new Request(new Address.Typed(name), new Deed.KeepPlace(), options);
   }
 
   public void release(SendId place) {
@@ -340,30 +346,6 @@ public final class RequestQueue {
     attempt.end();
     if (attempts.remove(attempt.request().id(), attempt)) {
       stored.remove(attempt.request().id());
-    }
-  }
-
-  /** If the device is behind, what it has missed came before the request. */
-  private void askWhatCameEarlier(Request request) {
-    if (!KnownNow.mayUndo(request) || known().isUpToDateOn(request.to())) {
-      return;
-    }
-    long askedMillis = steps.nowMillis();
-    Task note =
-        steps.task(
-            () ->
-                stored
-                    .find(request.id())
-                    .filter(_ -> steps.nowMillis() - askedMillis < PROMPTLY_MILLIS)
-                    .ifPresent(
-                        it ->
-                            stored.put(
-                                it.id(), it.with(known().sinceNow(it.request()), it.giver()))));
-    Optional<ConversationId> part = unsent().partOf(request);
-    if (part.isPresent()) {
-      device.conversation(part.get()).catchUp(Callback.of(_ -> note.soon(), _ -> {}));
-    } else {
-      device.catchUp(Callback.of(_ -> note.soon(), _ -> {}));
     }
   }
 

@@ -65,7 +65,7 @@ public record Reseating(Turn turn) {
             && known.isAdmin(seat.user()) == seat.admin()
             && !turn.newest().departed().contains(seat.user());
     Outgoing.Intent alone = new Outgoing.Change(new Control.Members(List.of(), List.of(seat)));
-    return isHeld || new ConditionJudge(turn.parts()).undoes(alone, turn.since().place());
+    return isHeld || new ConditionJudge(turn.parts()).undoes(alone, turn.awaitSince());
   }
 
   private List<UserId> strangersAmong(List<UserId> users) {

@@ -1,5 +1,7 @@
 package org.chainmail.device;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
@@ -84,18 +86,25 @@ record Turn(
     }
   }
 
-  /** If the device did not hold the conversation, it cannot tell that any change came earlier. */
-  Condition.UndoesNothingSince since() {
-    for (Condition condition : attempt.request().conditions()) {
-      if (condition instanceof Condition.UndoesNothingSince since) {
-        return since;
-      }
+  /** The last entry that is known to have come before the request. */
+  Place awaitSince() {
+    Place known =
+        KnownNow.placesIn(attempt.request())
+            .findAny()
+            .orElseGet(() -> new Place(newest().history().parts().getFirst(), 0));
+    if (isRepeat || new ConditionJudge(parts).othersStepsAfter(known).findAny().isEmpty()) {
+      return known;
     }
-    return new Condition.UndoesNothingSince(new Place(newest().history().parts().getFirst(), 0));
+    ConversationState state = parts.conversations.get(newest().id()).state;
+    return attempt.<Place>await(
+        "earlier", result -> new EarlierChanges(state, attempt, known).find(result::accept));
   }
 
   ConversationCore changing() {
-    return once(newest().requiring(since()));
+    List<Condition> conditions = new ArrayList<>(attempt.request().conditions());
+    conditions.removeIf(Condition.UndoesNothingSince.class::isInstance);
+    conditions.add(new Condition.UndoesNothingSince(awaitSince()));
+    return once(handle(newest().id(), conditions));
   }
 
   /** A disk that is rolled back can bring back a change that has been made, which carries no id. */
@@ -104,10 +113,14 @@ record Turn(
   }
 
   ConversationCore handle(ConversationId part) {
+    return handle(part, attempt.request().conditions());
+  }
+
+  private ConversationCore handle(ConversationId part, List<Condition> conditions) {
     return device
         .conversation(part)
         .inTurnAfter(attempt.waited())
-        .requiring(attempt.request().conditions())
+        .requiring(conditions)
         .requiring(found.conditions());
   }
 

@@ -2,6 +2,7 @@ package org.chainmail.device.sending;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.store.Outgoing;
@@ -23,7 +24,7 @@ public final class ConditionCheck {
     }
   }
 
-  /** Judges a send as if it were to follow the verified head. */
+  /** Judges a send as if it were to follow the verified head. It keeps what it reads. */
   public interface Judge {
     Verdict judge(Outgoing send, ConversationState state);
   }
@@ -35,8 +36,9 @@ public final class ConditionCheck {
   private final Gap gap;
   private final Task task;
   private final SendOutcomes outcomes;
-  private final Judge judge;
+  private final Supplier<Judge> judges;
   private final Runnable onStopped;
+  private @Nullable Judge judge;
   private boolean wasAway;
 
   ConditionCheck(
@@ -44,19 +46,31 @@ public final class ConditionCheck {
       Gap gap,
       Task task,
       SendOutcomes outcomes,
-      Judge judge,
+      Supplier<Judge> judges,
       Runnable onStopped) {
     this.state = state;
     this.gap = gap;
     this.task = task;
     this.outcomes = outcomes;
-    this.judge = judge;
+    this.judges = judges;
     this.onStopped = onStopped;
   }
 
   /** What the device has verified may be old, until it has caught up. */
   void onReconnected() {
     wasAway = true;
+  }
+
+  /** Frees what was read for the sends that have ended. */
+  void forget() {
+    judge = null;
+  }
+
+  private Judge judge() {
+    if (judge == null) {
+      judge = judges.get();
+    }
+    return judge;
   }
 
   /** Those at the front that may be sealed together now. None, if one had to be stopped. */
@@ -127,7 +141,7 @@ public final class ConditionCheck {
     // condition.
     boolean awaitsSync =
         !gap.isSynced() && !send.conditions().stream().allMatch(NO_PATIENT::equals);
-    Verdict verdict = awaitsSync ? Verdict.WAITS : judge.judge(send, state);
+    Verdict verdict = awaitsSync ? Verdict.WAITS : judge().judge(send, state);
     if (verdict.refusal != null) {
       stop(send, verdict.refusal);
     } else if (!verdict.goes) {

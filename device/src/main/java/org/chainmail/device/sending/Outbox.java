@@ -113,7 +113,8 @@ public final class Outbox {
     task = state.task(this::flush);
     outcomes = new SendOutcomes(state, task, events, services);
     founding = new PendingFounding(state, task, outcomes, this::endFlight);
-    conditions = new ConditionCheck(state, gap, task, outcomes, services.judge(), this::reviewSoon);
+    conditions =
+        new ConditionCheck(state, gap, task, outcomes, services.judges(), this::reviewSoon);
     outsider = new OutsiderCheck(state, gap, task, outcomes, events);
     lapses = new Lapses(state, task, outcomes);
     next = new NextSends(state, gap, conditions, events, services);
@@ -390,6 +391,7 @@ public final class Outbox {
     sealer = null;
     adopted = false;
     waiters.setSending(false);
+    conditions.forget();
     outsider.reset();
     lapses.reset();
     busy = outcomes.hasTickets() || newReaders.awaitsOwnEpoch();
@@ -410,6 +412,7 @@ public final class Outbox {
   /** Some run of this device has taken the seq that this one wanted. */
   private void conclude(Flight ended) {
     flight = null;
+    conditions.forget();
     ended.onLanded();
     window.onEnded(state.id(), steps.nowMillis());
     Run run = ended.run;

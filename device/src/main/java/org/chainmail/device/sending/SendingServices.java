@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import java.util.function.Supplier;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.RevocationWatch;
@@ -18,4 +19,4 @@ public record SendingServices(
     KeyWrapper wrapper,
     Wakes.Duties onPosted,
     Warrants warrants,
-    ConditionCheck.Judge judge) {}
+    Supplier<ConditionCheck.Judge> judges) {}

@@ -52,6 +52,8 @@ import org.chainmail.relay.store.LateReaders;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.ChangeAges;
+import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.Failure;
@@ -238,7 +240,14 @@ final class Leadership {
 
   private RelayFrame read(UserId user, Read request) {
     entryReads.increment();
-    return reads.read(user, request);
+    RelayFrame reply = reads.read(user, request);
+    if (!request.getChangeAges()) {
+      return reply;
+    }
+    Delivery read = reply.getDelivery();
+    ChangeAges ages =
+        recent.changes().agesIn(Protos.conversation(read.getConversation()), read.getHead());
+    return reply.toBuilder().setDelivery(read.toBuilder().setChangeAges(ages)).build();
   }
 
   private RelayFrame sync(Caller caller, Sync request) {

@@ -31,6 +31,7 @@ final class Recent {
   private final ShardStream stream;
   private final Trails trails;
   private final PushFrames frames;
+  private final RecentChanges changes;
 
   /** The stream and the frames may each take so many bytes. */
   Recent(ShardServices services, Whereabouts whereabouts, LongSupplier mostBytes) {
@@ -40,6 +41,7 @@ final class Recent {
     stream = new ShardStream(mostBytes);
     trails = new Trails(stream, whereabouts);
     frames = new PushFrames(services.signer(), mostBytes);
+    changes = new RecentChanges(scheduler::nanoTime);
   }
 
   ShardStream stream() {
@@ -54,7 +56,12 @@ final class Recent {
     return frames;
   }
 
+  RecentChanges changes() {
+    return changes;
+  }
+
   void restartAt(long position) {
+    changes.restart();
     trails.restartAt(position);
     frames.forgetBefore(stream.end());
   }

@@ -353,6 +353,7 @@ final class Shard implements ShardMachine {
     if (leads()) {
       services.trace().stampAt(beganNanos, Step.COMMITTED, Landed.traceKeys(outcome.landed()));
     }
+    recent.changes().onApplied(outcome.landed());
     feed.publish(position, outcome, store);
     runsCopied.add(outcome.copied().size());
     Leadership current = leadership;

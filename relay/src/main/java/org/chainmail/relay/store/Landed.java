@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.trace.TraceKeys;
 import org.chainmail.wire.relay.Wrap;
@@ -24,6 +25,8 @@ public record Landed(
     ChainState state,
     List<UserId> removed,
     List<Wrap> wraps) {
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
   public Saved saved() {
     int bytes = 0;
     for (ByteString entry : entries) {
@@ -31,6 +34,16 @@ public record Landed(
     }
     return new Saved(
         state.conversation(), previous.index() + 1, state.head().index(), removed, bytes);
+  }
+
+  /** Whether one of them founds the conversation, or is a link of its roster. */
+  public boolean setsRoster() {
+    for (ByteString entry : entries) {
+      if (KINDS.get(entry.byteAt(PackedEntry.KIND_AT)).changesRoster()) {
+        return true;
+      }
+    }
+    return previous.index() < 0;
   }
 
   public static long[] traceKeys(List<Landed> landed) {

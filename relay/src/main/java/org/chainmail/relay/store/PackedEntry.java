@@ -33,7 +33,7 @@ record PackedEntry(ByteBuffer bytes, int level) {
   /** Of an encoded entry in any version: version, seq, kind, epoch, base and checkpoint. */
   private static final int FIXED_BYTES = 1 + 8 + 1 + 8 + 3 * Hash.BYTES;
 
-  private static final int KIND_AT = 1 + 8;
+  static final int KIND_AT = 1 + 8;
 
   /** What lies between the hashes and the rest of the entry. */
   private record Fields(

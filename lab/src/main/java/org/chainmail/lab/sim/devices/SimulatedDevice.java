@@ -84,6 +84,7 @@ public final class SimulatedDevice implements Program {
   private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
   private String lastHeardFrom = "";
   private boolean liedToOnSpares;
+  private long nanosPerEntryRead;
   private final List<Question> questions = new ArrayList<>();
   private final Watch watch = new Watch();
   private final Map<Integer, Question> questionsByNumber = new HashMap<>();
@@ -266,6 +267,15 @@ public final class SimulatedDevice implements Program {
   /** How many entries it has read from its store since it last started. */
   public long entriesRead() {
     return Objects.requireNonNull(host).store().entriesRead();
+  }
+
+  /** From now on a step takes this much longer for each entry that it reads from the store. */
+  public void readSlowly(Duration perEntry) {
+    nanosPerEntryRead = perEntry.toNanos();
+  }
+
+  long nanosPerEntryRead() {
+    return nanosPerEntryRead;
   }
 
   /** It is given each frame that leaves for the relay from now on. */

@@ -71,11 +71,18 @@ final class SimulatedHost implements Host {
 
   /** On the device's thread. */
   void step(Runnable events) {
+    long readBefore = store.entriesRead();
     core.step(nowMillis(), device.machine().wallMillis(), events);
+    long readingNanos = (store.entriesRead() - readBefore) * device.nanosPerEntryRead();
     store.onStepEnded();
     unsynced.add(new Commit(store.position(), effects));
     effects = new ArrayList<>();
-    if (unsynced.size() == 1) {
+    if (readingNanos > 0) {
+      world.after(readingNanos, thread.process().freeze());
+    }
+    if (unsynced.size() == 1 && readingNanos > 0) {
+      thread.execute(this::sync);
+    } else if (unsynced.size() == 1) {
       sync();
     }
   }

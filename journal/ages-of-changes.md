@@ -17,7 +17,7 @@ A tag must replace one that was made while its device was off, and must not repl
 
 ## The design
 
-A request notes how far its device had got. A command notes that as it keeps its place, for each conversation that its name may mean. If another device's change lies after that at its turn, it asks for ages with a `Read`. So the usual tag asks nothing more.
+A request notes how far its device had got. A command notes that as it keeps its place, for each conversation that its name may mean. If another device's change lies after that once the device has caught up, it asks for ages with a `Read`. So the usual tag asks nothing more.
 
 Every error falls on the side of refusing. A replica applies a change after it is saved, and the answer travels after the age is taken, so the age is too low. The device compares it with the request's age when the answer arrives.
 Only spans of time are compared, and no two clocks. A slow answer could refuse needlessly, so the device asks up to three times while the round trip leaves it open.
@@ -31,4 +31,5 @@ Both fields are optional, so they need no level. Under a leader of 0.6.0 a chang
 
 ## The price
 
-A change that waits over 5 s for the relay, or behind another request, is refused if its device had missed a rival, however old. The second of those is new.
+As before, a change that waits over 5 s for the relay is refused if its device had missed a rival, however old.
+At first the question was put only at the request's turn, which also refused one that had waited behind a file.

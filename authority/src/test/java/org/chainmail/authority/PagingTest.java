@@ -115,7 +115,8 @@ class PagingTest {
   @Test
   void whomTheIdentitySystemHasSuspendedIsNeitherCalledNorPagedUntilThatIsUndone()
       throws Exception {
-    Provision.Builder bob = Provision.newBuilder().setLogin("bob").setName("Bob").setActive(true);
+    Provision.Builder bob =
+        Provision.newBuilder().setLogin("bob").setName("Dr bob").setActive(true);
     provide(bob);
     subscribed("bob");
     subscribed("cleo");

@@ -6,6 +6,7 @@ import org.chainmail.client.content.Place;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.queue.Attempt;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.relay.ChangeAge;
 import org.chainmail.wire.relay.ChangeAges;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -16,25 +17,49 @@ import org.chainmail.wire.relay.Read;
  * afterwards. Changes have no dates, so it asks the leader for their ages. Whatever that does not
  * show to be older counts as later.
  *
- * @param state of the ward's newest part
- * @param known how far the device had got when the request was given
+ * @param part any of the ward's
  */
-record EarlierChanges(ConversationState state, Attempt attempt, Place known) {
+record EarlierChanges(DeviceParts parts, Attempt attempt, ConversationId part) {
   /** Bounds for how long a relay that lies can pass a later change off as earlier. */
   private static final Duration PROMPTLY = Duration.ofSeconds(5);
 
   private static final int MOST_QUESTIONS = 3;
 
-  void find(Consumer<Place> result) {
+  /** For one whose turn may come too late to ask. Call once the device has caught up. */
+  void askAhead() {
+    try {
+      var _ = await();
+    } catch (Attempt.NotYet _) {
+      // The attempt keeps the answer.
+    }
+  }
+
+  /** The last entry that is known to have come before the request. */
+  Place await() {
+    return new ConditionJudge(parts).othersStepsAfter(known()).findAny().isEmpty()
+        ? known()
+        : attempt.<Place>await("earlier", result -> find(result::accept));
+  }
+
+  /** How far the device had got when the request was given. */
+  Place known() {
+    return KnownNow.placesIn(attempt.request())
+        .findAny()
+        .orElseGet(() -> new Place(new ConversationHistory(part, parts).parts().getFirst(), 0));
+  }
+
+  private void find(Consumer<Place> result) {
     Duration left = PROMPTLY.minus(attempt.waited());
     if (left.isPositive()) {
-      ask(MOST_QUESTIONS, state.steps().within(left, known, result));
+      ask(MOST_QUESTIONS, parts.steps.within(left, known(), result));
     } else {
-      result.accept(known);
+      result.accept(known());
     }
   }
 
   private void ask(int questions, Consumer<Place> result) {
+    ConversationState state = parts.conversations.get(parts.wardParts.line(part).getLast()).state;
+    Place known = known();
     long head = state.view().head().index();
     long ageWhenAsked = ageMillis();
     Read.Builder read =

@@ -37,7 +37,7 @@ record KnownNow(DeviceCore device, DeviceParts parts, Addresses addresses) {
         .flatMap(it -> part.requiring(conditions).aboutItsTitle(it, options))
         .ifPresent(conditions::add);
     long shown = Math.max(0, parts.conversations.get(part.id()).state.shownBeforeStep());
-    if (request.deed() instanceof Deed.Tag || request.deed() instanceof Deed.Members) {
+    if (mayUndo(request)) {
       List<ConversationId> ward = part.history().parts();
       place
           .map(KnownNow::placesIn)
@@ -53,6 +53,10 @@ record KnownNow(DeviceCore device, DeviceParts parts, Addresses addresses) {
         options.withSeen(options.seen().orElse(shown)),
         Optional.of(part.id()),
         conditions);
+  }
+
+  static boolean mayUndo(Request request) {
+    return request.deed() instanceof Deed.Tag || request.deed() instanceof Deed.Members;
   }
 
   /** For the place of a change: how far the device has got in whatever the name may mean. */

@@ -17,6 +17,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Attempt;
@@ -106,6 +107,7 @@ public final class RequestQueue {
         stored.put(place.orElse(request.id()), attempt.waiting());
         attempts.put(request.id(), attempt);
         onWaiting(request, watcher);
+        askWhatCameEarlier(attempt);
       }
     }
     place.ifPresent(this::release);
@@ -346,6 +348,17 @@ public final class RequestQueue {
     attempt.end();
     if (attempts.remove(attempt.request().id(), attempt)) {
       stored.remove(attempt.request().id());
+    }
+  }
+
+  private void askWhatCameEarlier(Attempt attempt) {
+    ConversationId part =
+        KnownNow.mayUndo(attempt.request())
+            ? unsent().partOf(attempt.request()).orElse(null)
+            : null;
+    if (part != null) {
+      Task ask = steps.task(new EarlierChanges(parts, attempt, part)::askAhead);
+      device.conversation(part).catchUp(Callback.of(_ -> ask.soon(), _ -> {}));
     }
   }
 

@@ -86,18 +86,9 @@ record Turn(
     }
   }
 
-  /** The last entry that is known to have come before the request. */
   Place awaitSince() {
-    Place known =
-        KnownNow.placesIn(attempt.request())
-            .findAny()
-            .orElseGet(() -> new Place(newest().history().parts().getFirst(), 0));
-    if (isRepeat || new ConditionJudge(parts).othersStepsAfter(known).findAny().isEmpty()) {
-      return known;
-    }
-    ConversationState state = parts.conversations.get(newest().id()).state;
-    return attempt.<Place>await(
-        "earlier", result -> new EarlierChanges(state, attempt, known).find(result::accept));
+    EarlierChanges earlier = new EarlierChanges(parts, attempt, named());
+    return isRepeat ? earlier.known() : earlier.await();
   }
 
   ConversationCore changing() {

@@ -100,6 +100,23 @@ class StalledTagTest extends DisasterWard {
   }
 
   @Test
+  void aTagThatWaitsBehindAnotherRequestReplacesTheOneThatItsDeviceMissed() {
+    doctor.machine().kill();
+    tag(sister, ZED);
+    settle();
+    doctor.start();
+    SendId ahead = keepPlace();
+    tag(doctor, BOB);
+    settle();
+    assertThat(patient()).contains(ZED);
+
+    doctor.run(core -> core.requests().release(ahead));
+    settle();
+
+    assertThat(patient()).contains(BOB);
+  }
+
+  @Test
   void nodesThatHaveRestartedSinceVouchForNoTag() {
     suspend(doctor);
     SendId place = keepPlace();

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.chainmail.storage.Changes.Change;
@@ -16,29 +15,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shows writes to readers at once, but keeps them from a database until it is told to commit them.
  * So the database never holds a record that rests on files which are not yet synced. No two key
- * spaces may share a key. Thread-safe.
+ * spaces may share a key, and no key or prefix is empty. Thread-safe.
  */
 public final class DeferredRecords implements Records {
-  private record Layers(
-      NavigableMap<byte[], Change> committing, NavigableMap<byte[], Change> open) {}
+  private record Layers(DeferredLayer committing, DeferredLayer open) {}
 
   private final Records database;
-  private volatile Layers layers = new Layers(newLayer(), newLayer());
+  private volatile Layers layers = new Layers(new DeferredLayer(), new DeferredLayer());
   private volatile long openBytes;
 
   public DeferredRecords(Records database) {
     this.database = database;
   }
 
-  private static NavigableMap<byte[], Change> newLayer() {
-    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-  }
-
   @Override
   public synchronized void write(Changes changes) {
-    for (Change change : changes.list()) {
-      layers.open.put(change.key(), change);
-    }
+    changes.list().forEach(layers.open::add);
     openBytes += changes.bytes() + Changes.BYTES_IN_MEMORY_EACH * changes.count();
   }
 
@@ -49,24 +41,24 @@ public final class DeferredRecords implements Records {
 
   /** Sets the writes so far apart for {@link #commit}, which must follow before the next cut. */
   public synchronized void cut() {
-    layers = new Layers(layers.open, newLayer());
+    layers = new Layers(layers.open, new DeferredLayer());
     openBytes = 0;
   }
 
   /** Writes what was cut and some more changes to the database, all or none. */
   public void commit(Changes more) {
-    layers.committing.values().forEach(more::add);
+    layers.committing.addTo(more);
     database.write(more);
     synchronized (this) {
-      layers = new Layers(newLayer(), layers.open);
+      layers = new Layers(new DeferredLayer(), layers.open);
     }
   }
 
   @Override
   public byte @Nullable [] get(KeySpace space, byte[] key) {
     Layers now = layers;
-    Change change = now.open.get(key);
-    change = change == null ? now.committing.get(key) : change;
+    Change change = now.open.near(key).get(key);
+    change = change == null ? now.committing.near(key).get(key) : change;
     return change == null ? database.get(space, key) : change.value();
   }
 
@@ -116,8 +108,8 @@ public final class DeferredRecords implements Records {
   private Deque<Change> deferred(byte[] prefix, byte[] start) {
     Layers now = layers;
     NavigableMap<byte[], Change> found = new TreeMap<>(Arrays::compareUnsigned);
-    for (NavigableMap<byte[], Change> layer : List.of(now.committing, now.open)) {
-      for (Change change : layer.tailMap(start, true).values()) {
+    for (DeferredLayer layer : List.of(now.committing, now.open)) {
+      for (Change change : layer.near(prefix).tailMap(start, true).values()) {
         byte[] key = change.key();
         if (key.length < prefix.length
             || !Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {

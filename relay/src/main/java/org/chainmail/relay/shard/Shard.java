@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -77,6 +78,7 @@ final class Shard implements ShardMachine {
   private final Counter entries;
   private final SpaceRefusals refusals;
   private final LongAdder runsCopied = new LongAdder();
+  private final AtomicBoolean syncingEarly = new AtomicBoolean();
   private volatile ChainStore store;
   private volatile @Nullable Leadership leadership;
 
@@ -234,6 +236,17 @@ final class Shard implements ShardMachine {
     withStore(ChainStore::sync);
   }
 
+  /** In a bulk load, syncing is as much work as applying, and all replicas share its thread. */
+  private void syncEarlyIfDue() {
+    if (store.isFillingUp() && syncingEarly.compareAndSet(false, true)) {
+      scheduler.spawn(
+          () -> {
+            sync();
+            syncingEarly.set(false);
+          });
+    }
+  }
+
   /** May take hours, and is called every few seconds. */
   void rewriteFiles() {
     withStore(rewriter::step);
@@ -355,6 +368,7 @@ final class Shard implements ShardMachine {
     }
     recent.changes().onApplied(outcome.landed());
     feed.publish(position, outcome, store);
+    syncEarlyIfDue();
     runsCopied.add(outcome.copied().size());
     Leadership current = leadership;
     if (current != null) {

@@ -101,6 +101,11 @@ public final class ChainStore implements AutoCloseable {
     files.sync();
   }
 
+  /** Whether a {@link #sync} should begin now, so that applying will not have to wait for one. */
+  public boolean isFillingUp() {
+    return files.isFillingUp();
+  }
+
   /** As of the last operation applied, so the same on every replica at that point of the log. */
   public Level level() {
     return files.level();

@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.List;
 import org.chainmail.protocol.Level;
@@ -32,7 +33,12 @@ final class KnownFields {
   private static void requireThroughout(Object value) {
     if (value instanceof Message message) {
       require(message);
-      message.getAllFields().values().forEach(KnownFields::requireThroughout);
+      for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+        if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+            && (field.isRepeated() || message.hasField(field))) {
+          requireThroughout(message.getField(field));
+        }
+      }
     } else if (value instanceof List<?> repeated) {
       repeated.forEach(KnownFields::requireThroughout);
     }

@@ -178,6 +178,10 @@ final class StoreFiles implements AutoCloseable {
         + facts.openBytes();
   }
 
+  boolean isFillingUp() {
+    return unsyncedBytes() > mostUnsyncedBytes / 4;
+  }
+
   /** Makes all writes so far durable. */
   void sync() {
     synchronized (syncing) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -24,11 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds imports to the relay in order, several at a time. Importing is idempotent, so after any
- * trouble the oldest unanswered ones are simply sent again. For one thread.
+ * trouble those that are not known to be saved are simply sent again. For one thread.
  */
 final class ImportPipe implements AutoCloseable {
-  private static final int WINDOW = 4;
-
   /** Hundreds of workers keep a relay busy for long, and none of that is timed. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -37,18 +36,28 @@ final class ImportPipe implements AutoCloseable {
   private static final Set<Failure.Reason> PASSING =
       Set.of(Failure.Reason.UNAVAILABLE, Failure.Reason.BUSY);
 
-  private record Flight(Import frame, CompletableFuture<RelayFrame> reply) {}
+  private record Flight(Import frame, CompletableFuture<RelayFrame> reply) {
+    boolean isSaved() {
+      return reply.state() == Future.State.SUCCESS && reply.resultNow().hasDone();
+    }
+  }
 
   private final WebSocketClient client;
   private final List<HostAndPort> nodes;
   private final Signer operator;
+  private final int window;
   private final LongConsumer loaded;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private CompletableFuture<RelayCaller> relay;
 
   /** {@code loaded} is told how many entries each saved import held. */
   ImportPipe(
-      WebSocketClient client, List<HostAndPort> nodes, Signer operator, LongConsumer loaded) {
+      WebSocketClient client,
+      List<HostAndPort> nodes,
+      Signer operator,
+      int window,
+      LongConsumer loaded) {
+    this.window = window;
     this.client = client;
     this.nodes = nodes;
     this.operator = operator;
@@ -57,7 +66,7 @@ final class ImportPipe implements AutoCloseable {
   }
 
   void send(Import frame) {
-    if (flights.size() == WINDOW) {
+    if (flights.size() == window) {
       awaitOldest();
     }
     flights.add(launch(frame));
@@ -97,7 +106,8 @@ final class ImportPipe implements AutoCloseable {
       close();
       relay = dial();
       for (int left = flights.size(); left > 0; left--) {
-        flights.add(launch(flights.removeFirst().frame));
+        Flight earlier = flights.removeFirst();
+        flights.add(earlier.isSaved() ? earlier : launch(earlier.frame));
       }
     }
     List<Append> runs = flights.removeFirst().frame.getRunsList();

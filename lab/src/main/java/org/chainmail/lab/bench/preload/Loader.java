@@ -37,6 +37,12 @@ public final class Loader {
   /** Frames that are being signed, by other threads, while the chain is derived further. */
   private static final int SIGNING_AHEAD = 8;
 
+  /** Of all workers together. A leader refuses much more, and refused frames wait for seconds. */
+  private static final long BYTES_UNDER_WAY_A_SHARD = 12 << 20;
+
+  private static final int MOST_FRAMES_A_PIPE = 4;
+
+  private final int threads;
   private final Genesis genesis;
   private final FirstWraps wraps;
   private final Supplier<ImportPipe> pipes;
@@ -54,10 +60,15 @@ public final class Loader {
       Genesis genesis,
       WebSocketClient client,
       List<HostAndPort> nodes,
-      Signer operator) {
+      Signer operator,
+      int threads) {
+    this.threads = threads;
+    long frames = BYTES_UNDER_WAY_A_SHARD * run.assignment().getShards() / FRAME_BYTES;
+    int window =
+        Math.clamp(frames / run.assignment().getWorkers() / threads, 1, MOST_FRAMES_A_PIPE);
     this.genesis = genesis;
     this.wraps = new FirstWraps(run, cast, genesis);
-    this.pipes = () -> new ImportPipe(client, nodes, operator, loaded::add);
+    this.pipes = () -> new ImportPipe(client, nodes, operator, window, loaded::add);
     Population population = run.population();
     // A founder's worker has its key at hand. Long histories take longest, so they start first.
     conversations =
@@ -79,7 +90,7 @@ public final class Loader {
     return loaded.sum();
   }
 
-  public CompletableFuture<Void> load(int threads) {
+  public CompletableFuture<Void> load() {
     Executor own = task -> Thread.ofPlatform().name("loader").daemon().start(task);
     CompletableFuture<Void> all = new CompletableFuture<>();
     AtomicInteger running = new AtomicInteger(threads);

@@ -12,7 +12,8 @@ import org.chainmail.protocol.ConversationId;
 /** What a device does between its first catch-up and time 0, so that none of it is timed. */
 final class FirstSync {
   private static final int POLL_MILLIS = 250;
-  private static final int SPARE_POLLS = 12;
+  private static final int SPARE_POLL_MILLIS = 100;
+  private static final int SPARE_POLLS = 30;
 
   /** Sooner than a check gives up by itself, which would look like an answer. */
   private static final int ASK_AGAIN_SECONDS = 4;
@@ -37,14 +38,16 @@ final class FirstSync {
             actor.number, awaited, device.thread().core().connectionProblem().orElse("online"));
   }
 
-  CompletableFuture<?> finish() {
+  /** {@code onListed} runs once the witness has answered. */
+  CompletableFuture<?> finish(Runnable onListed) {
     awaited = "the witness's answer";
     OptionalInt first = stage.library.conversationsOf(user).findFirst();
     CompletableFuture<Void> listed =
         first.isPresent()
             ? awaitListing(stage.library.id(first.getAsInt()))
             : CompletableFuture.completedFuture(null);
-    CompletableFuture<Void> settled = CompletableFuture.allOf(listed, dialSpare(SPARE_POLLS));
+    CompletableFuture<Void> settled =
+        CompletableFuture.allOf(listed.thenRun(onListed), dialSpare(SPARE_POLLS));
     return stage.run.isFullDevice(actor.number)
         ? settled.thenCompose(_ -> awaitKeys()).thenCompose(_ -> listAll())
         : settled;
@@ -57,14 +60,13 @@ final class FirstSync {
         .thenCompose(
             more ->
                 more && polls > 0
-                    ? pause().thenCompose(_ -> dialSpare(polls - 1))
+                    ? pause(SPARE_POLL_MILLIS).thenCompose(_ -> dialSpare(polls - 1))
                     : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Void> pause() {
+  private CompletableFuture<Void> pause(int millis) {
     return CompletableFuture.runAsync(
-        () -> {},
-        CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, actor.loop));
+        () -> {}, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, actor.loop));
   }
 
   /** The witness answers only once it has listed the user's conversations. */
@@ -104,7 +106,7 @@ final class FirstSync {
                                   + unready.getFirst().id()
                                   + ": "
                                   + unready.getFirst().status());
-              return pause().thenCompose(_ -> awaitKeys());
+              return pause(POLL_MILLIS).thenCompose(_ -> awaitKeys());
             });
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,16 +41,16 @@ import org.chainmail.protocol.Trust;
 
 /** A worker's devices, and the TLS contexts and checked signatures that they share. */
 final class Fleet {
-  private static final int CONNECTING_AT_ONCE = 512;
+  private static final int CONNECTING_AT_ONCE = 128;
 
   /**
-   * More would keep handshakes waiting until they are dialled again. A device counts until the
-   * witness has answered too, since that has fewer threads for them than a gateway.
+   * Where the {@link DialWindow} starts. A device counts until the witness has answered too, since
+   * that has fewer threads for handshakes than a gateway.
    */
-  private static final int CONNECTING_IN_ALL = 4096;
+  private static final int CONNECTING_IN_ALL = 1024;
 
-  private static final int CONNECTING_PER_WITNESS = 256;
-  private static final int CONNECT_PATIENCE_SECONDS = 120;
+  private static final int CONNECTING_PER_WITNESS = 64;
+  private static final Duration CONNECT_PATIENCE = Duration.ofMinutes(2);
 
   private static final int SPARES_PATIENCE_SECONDS = 30;
   private static final double SHARE_STILL_DIALLING = 0.005;
@@ -174,29 +175,31 @@ final class Fleet {
   void connect() throws InterruptedException {
     int inAll = Math.max(CONNECTING_IN_ALL, CONNECTING_PER_WITNESS * servers.witnesses().size());
     int window = Math.clamp(inAll / stage.run.assignment().getWorkers(), 1, CONNECTING_AT_ONCE);
-    Semaphore room = new Semaphore(window);
+    DialWindow room = new DialWindow(window);
     Semaphore synced = new Semaphore(0);
     // Full devices have everything to fetch, which takes longest.
     online.sort(Comparator.comparing(actor -> !stage.run.isFullDevice(actor.number)));
     for (Actor actor : online) {
-      await(room);
+      requireProgress(room.enter(CONNECT_PATIENCE));
+      long dialledNanos = System.nanoTime();
+      Runnable answered = () -> room.onAnswered(Duration.ofNanos(System.nanoTime() - dialledNanos));
       FirstSync sync = new FirstSync(stage, actor);
       syncing.add(sync);
       var _ =
           actor
               .connect()
-              .thenCompose(_ -> sync.finish())
+              .thenCompose(_ -> sync.finish(answered))
               .thenRun(
                   () -> {
                     syncing.remove(sync);
                     connected.incrementAndGet();
-                    room.release();
+                    room.leave();
                     synced.release();
                   })
               .exceptionally(stage::crash);
     }
     for (int i = 0; i < online.size(); i++) {
-      await(synced);
+      requireProgress(synced.tryAcquire(CONNECT_PATIENCE.toSeconds(), TimeUnit.SECONDS));
     }
     awaitSpares();
   }
@@ -213,14 +216,14 @@ final class Fleet {
     }
   }
 
-  private void await(Semaphore progress) throws InterruptedException {
-    if (!progress.tryAcquire(CONNECT_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+  private void requireProgress(boolean came) {
+    if (!came) {
       throw new BenchException(
           "%d of %d devices connected, and then none for %d s. The nodes may be out of descriptors. %s"
               .formatted(
                   connected.get(),
                   online.size(),
-                  CONNECT_PATIENCE_SECONDS,
+                  CONNECT_PATIENCE.toSeconds(),
                   syncing.stream()
                       .limit(3)
                       .map(FirstSync::describe)

@@ -41,7 +41,7 @@ import org.chainmail.wire.transport.WebSocketClient;
  * conversation must reach the sender's last index, and one message is read back and hashed.
  */
 final class RelayAudit {
-  private static final int USERS_AT_ONCE = 32;
+  private static final int USERS_AT_ONCE = 96;
   private static final int ATTEMPTS = 3;
   private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
   private static final Duration TOTAL_LIMIT = Duration.ofMinutes(2);

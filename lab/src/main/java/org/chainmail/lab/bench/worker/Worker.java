@@ -116,7 +116,7 @@ public final class Worker {
   private void perform(RunPlan run) throws IOException, InterruptedException {
     WebSocketClient relays = new WebSocketClient(group, cluster.trustAnchor(), ServerRole.RELAY);
     List<HostAndPort> nodes = cluster.nodes().stream().map(Server::address).toList();
-    WorkerContext stage = load(run, relays, nodes);
+    WorkerContext stage = load(run, relays);
     var _ = stage.crashed.thenAccept(this::crash);
     Path folder = cluster.dir().resolve("bench");
     Path disks = Files.createTempDirectory(folder, "devices-");
@@ -159,8 +159,11 @@ public final class Worker {
     reporter = _ -> {};
     long uncertainty = clock.uncertaintyMicros();
     control.send(Notice.newBuilder().setOutcomes(performance.stop()));
+    CompletableFuture<Long> audited =
+        CompletableFuture.supplyAsync(
+            new RelayAudit(stage, relays, nodes)::run, Thread::startVirtualThread);
     Tally.Builder tally = performance.judge(expect(Order.KindCase.FATES).getFates());
-    tally.setAudited(new RelayAudit(stage, relays, nodes).run());
+    tally.setAudited(audited.join());
     stage.findings.writeTo(tally);
     usage.writeTo(tally.setHeapBytes(heapBytes));
     fleet.close();
@@ -168,8 +171,7 @@ public final class Worker {
     control.send(Notice.newBuilder().setTally(tally.setClockUncertaintyMicros(uncertainty)));
   }
 
-  private WorkerContext load(RunPlan run, WebSocketClient relays, List<HostAndPort> nodes)
-      throws IOException {
+  private WorkerContext load(RunPlan run, WebSocketClient relays) throws IOException {
     CompletableFuture<Script> script = CompletableFuture.supplyAsync(() -> Script.of(run));
     Signer operator = cluster.operator().signer();
     Cast cast = new Cast(run, operator);
@@ -177,9 +179,11 @@ public final class Worker {
       cast.certify(expect(Order.KindCase.CERTIFICATES).getCertificates().getCertificatesList());
     }
     Genesis genesis = new Genesis(run, cast);
-    Loader loader = new Loader(run, cast, genesis, relays, nodes, operator);
+    // Stores are what loading waits for, so others check the signatures.
+    List<HostAndPort> gateways = Fleet.Servers.of(cluster).relays();
+    Loader loader = new Loader(run, cast, genesis, relays, gateways, operator, threads);
     reporter = progress -> progress.setDone(loader.loadedEntries()).setTotal(loader.totalEntries());
-    CompletableFuture<Void> loaded = loader.load(threads);
+    CompletableFuture<Void> loaded = loader.load();
     Signer node = Identity.load(cluster.nodes().getFirst().identityDir()).signer();
     Library library = new Library(run, genesis, node);
     CompletableFuture<Void> prepared = CompletableFuture.runAsync(library::prepare);

@@ -25,14 +25,11 @@ import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.workload.Workload;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Role;
-import org.chainmail.protocol.Trust;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.identity.Identity;
 
 /** Takes the workers through a run, step by step, and merges what they report. */
 final class Coordinator {
-  private static final int CERTIFICATES_AT_ONCE = 10_000;
+  private static final int CERTIFICATES_AT_ONCE = 20_000;
   private static final Duration HEAD_START = Duration.ofSeconds(1);
 
   private final RunPlan run;
@@ -119,12 +116,11 @@ final class Coordinator {
     crew.collect(() -> console.update(() -> describeStep("devices connected")), _ -> {});
   }
 
-  /** Has the authority certify every device, and checks each certificate once for all workers. */
+  /** Has the authority certify every device, and hands the certificates to all workers. */
   private void enrol() throws IOException {
     int devices = run.population().devices();
     console.say("enrolling " + Console.count(devices) + " devices");
-    Identity operator = cluster.operator();
-    Cast cast = new Cast(run, operator.signer());
+    Cast cast = new Cast(run, cluster.operator().signer());
     IntFunction<CompletableFuture<List<Certificate.Claims>>> claimsFrom =
         first ->
             CompletableFuture.supplyAsync(
@@ -133,7 +129,7 @@ final class Coordinator {
                         .parallel()
                         .mapToObj(cast::claims)
                         .toList());
-    // The next batch's keys are made, and the last is checked and sent, while the authority works.
+    // The next batch's keys are made, and the last is sent, while the authority works.
     CompletableFuture<List<Certificate.Claims>> next = claimsFrom.apply(0);
     CompletableFuture<Void> sent = CompletableFuture.completedFuture(null);
     try (AuthorityClient authority = cluster.connectToAuthority()) {
@@ -141,7 +137,7 @@ final class Coordinator {
         List<Certificate.Claims> claims = next.join();
         next = claimsFrom.apply(first + CERTIFICATES_AT_ONCE);
         List<Certificate> issued = authority.certify(claims);
-        sent = sent.thenRunAsync(() -> handOut(issued, operator.trust()));
+        sent = sent.thenRunAsync(() -> handOut(issued));
         int end = first + issued.size();
         console.update(() -> Console.count(end) + " devices enrolled");
       }
@@ -149,10 +145,7 @@ final class Coordinator {
     sent.join();
   }
 
-  private void handOut(List<Certificate> issued, Trust trust) {
-    if (!issued.parallelStream().allMatch(one -> trust.certifies(one, Role.DEVICE))) {
-      throw new BenchException("the authority issued a certificate that does not verify");
-    }
+  private void handOut(List<Certificate> issued) {
     Certificates batch =
         Certificates.newBuilder()
             .addAllCertificates(Lists.transform(issued, one -> Protos.bytes(one.encode())))

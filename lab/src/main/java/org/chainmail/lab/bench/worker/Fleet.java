@@ -92,7 +92,7 @@ final class Fleet {
     TrustAnchor anchor = servers.anchor();
     lanes = Lane.of(group);
     Population population = stage.run.population();
-    // The coordinator has checked every certificate, as real devices would have done long ago.
+    // Some worker has checked each certificate, as real devices would have done long ago.
     Set<Hash> certified = ConcurrentHashMap.newKeySet(population.devices());
     IntStream.range(0, population.devices())
         .forEach(d -> certified.add(stage.cast.certificateId(d)));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.frames.identity.ServerRole;
@@ -35,7 +36,9 @@ import org.chainmail.lab.bench.preload.Loader;
 import org.chainmail.lab.bench.preload.WitnessFiller;
 import org.chainmail.lab.link.Ticker;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
@@ -178,6 +181,7 @@ public final class Worker {
     while (!cast.isCertified()) {
       cast.certify(expect(Order.KindCase.CERTIFICATES).getCertificates().getCertificatesList());
     }
+    checkOwnCertificates(run, cast);
     Genesis genesis = new Genesis(run, cast);
     // Stores are what loading waits for, so others check the signatures.
     List<HostAndPort> gateways = Fleet.Servers.of(cluster).relays();
@@ -197,6 +201,17 @@ public final class Worker {
     prepared.join();
     loaded.join();
     return new WorkerContext(run, script.join(), cast, library, clock);
+  }
+
+  /** So each is checked once, for all workers. */
+  private void checkOwnCertificates(RunPlan run, Cast cast) {
+    Trust trust = cluster.operator().trust();
+    if (!IntStream.range(0, run.population().devices())
+        .parallel()
+        .filter(device -> run.isHere(run.population().owner(device)))
+        .allMatch(device -> trust.certifies(cast.certificate(device), Role.DEVICE))) {
+      throw new BenchException("the authority issued a certificate that does not verify");
+    }
   }
 
   private Order expect(Order.KindCase kind) throws IOException {

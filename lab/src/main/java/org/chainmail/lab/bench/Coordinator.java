@@ -30,6 +30,7 @@ import org.chainmail.wire.directory.AuthorityClient;
 /** Takes the workers through a run, step by step, and merges what they report. */
 final class Coordinator {
   private static final int CERTIFICATES_AT_ONCE = 20_000;
+  private static final Duration REPLICA_PATIENCE = Duration.ofMinutes(2);
   private static final Duration HEAD_START = Duration.ofSeconds(1);
 
   private final RunPlan run;
@@ -67,11 +68,12 @@ final class Coordinator {
       throws IOException, InterruptedException {
     long beganNanos = System.nanoTime();
     prepare();
-    Duration setUp = Duration.ofNanos(System.nanoTime() - beganNanos);
     Workload workload = run.workload();
     try (ServerUsage relays = new ServerUsage(cluster.nodes(), workload);
         ServerUsage witnesses = new ServerUsage(cluster.witnesses(), workload);
         Tracing tracing = new Tracing(cluster, crew, probePort)) {
+      List<String> behind = awaitReplicas(relays);
+      Duration setUp = Duration.ofNanos(System.nanoTime() - beganNanos);
       zeroNanos = System.nanoTime() + HEAD_START.toNanos();
       crew.tell(_ -> Order.newBuilder().setStartNanos(zeroNanos));
       relays.start(this::nowMicros);
@@ -100,7 +102,8 @@ final class Coordinator {
               cluster.witnesses().size(),
               relays,
               witnesses,
-              relays.largestResidentBytes());
+              relays.largestResidentBytes(),
+              behind);
       return gather(servers, setUp, tracing);
     }
   }
@@ -114,6 +117,20 @@ final class Coordinator {
     console.say("connecting");
     crew.tell(_ -> Order.newBuilder().setConnect(true));
     crew.collect(() -> console.update(() -> describeStep("devices connected")), _ -> {});
+  }
+
+  /** A leader needs only one follower to load, so the other may be far behind. Gives those left. */
+  private List<String> awaitReplicas(ServerUsage relays) throws InterruptedException {
+    long deadline = System.nanoTime() + REPLICA_PATIENCE.toNanos();
+    while (true) {
+      List<String> behind = relays.behind();
+      if (behind.isEmpty() || System.nanoTime() - deadline > 0) {
+        return behind;
+      }
+      console.update(
+          () -> "waiting for " + String.join(", ", behind) + " to apply what was loaded");
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   /** Has the authority certify every device, and hands the certificates to all workers. */

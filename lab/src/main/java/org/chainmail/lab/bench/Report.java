@@ -196,6 +196,7 @@ final class Report {
         ratio(
             results.tallies().stream().mapToDouble(Tally::getHeapBytes).sum() / 1e3,
             results.run().population().devices()));
+    servers.behindAtStart().forEach(json.putArray("behind_at_start")::add);
     json.put("set_up_s", results.setUp().toSeconds());
     json.set(
         "generator_busiest_thread",

@@ -171,6 +171,10 @@ final class ReportText {
             host.get("address").asText(), processesOn(host), show(host.get("starved_s")));
       }
     }
+    for (JsonNode node : report.path("behind_at_start")) {
+      out.println(
+          "\nWARNING: AT TIME 0, " + node.asText() + " HAD NOT APPLIED ALL THAT WAS LOADED");
+    }
     JsonNode warnings = report.get("generator_warnings");
     if (!warnings.isEmpty()) {
       out.println("\nWARNING: THE GENERATOR WAS MEASURED, NOT ONLY THE RELAY");

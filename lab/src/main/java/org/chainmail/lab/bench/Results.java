@@ -27,7 +27,8 @@ record Results(
       int witnesses,
       ServerUsage relayUsage,
       ServerUsage witnessUsage,
-      double largestResidentBytes) {}
+      double largestResidentBytes,
+      List<String> behindAtStart) {}
 
   List<HostFigures> hosts() {
     return Stream.of(

@@ -29,6 +29,11 @@ final class ServerGauge {
   private static final String CPU = "process_cpu_time_ns";
   private static final String RESIDENT = "process_resident_memory_bytes";
   private static final String STOLEN = "system_cpu_stolen_seconds";
+  private static final String LAG = "chainmail_replica_lag_entries";
+
+  /** A follower is this near its leader whenever anything is written. */
+  private static final int USUAL_LAG = 16;
+
   private static final Duration LIMIT = Duration.ofSeconds(10);
 
   private final Server server;
@@ -106,6 +111,11 @@ final class ServerGauge {
       waits.add((int) Math.round(nowMicros.getAsLong() / 1e6) - 1, name(), aSecondAgo, now);
     }
     aSecondAgo = now;
+  }
+
+  /** Whether a replica there has yet to apply what its leader has. False if it is down. */
+  boolean isBehind() {
+    return scrape(List.of(LAG)).value(LAG) > USUAL_LAG;
   }
 
   /** NaN if it is not known, as for the other readings. */

@@ -69,6 +69,10 @@ final class ServerUsage implements AutoCloseable {
     }
   }
 
+  List<String> behind() {
+    return gauges.parallelStream().filter(ServerGauge::isBehind).map(ServerGauge::name).toList();
+  }
+
   Budget budget() {
     return budget;
   }

@@ -8,9 +8,9 @@ A model that wrote none of this code read it against [the guarantees](../docs/gu
 |---|---|---|---|
 | 1 | A tail [shared a buffer that JRaft reuses](bugs/bug-tail-in-a-recycled-buffer.md), so a witness could keep the wrong bytes behind a receipt | A test | Fixed |
 | 2 | A leader that alone was resumed heard of a later commit of its own term, and closed the shard though the others held it | A test | Fixed. It still closes the shard if only the word's tail is unknown to it |
-| 3 | A leader that is told of a tail which one witness alone had needs all three to open its term. If that one dies first, the leader waits, hands over to nobody, and `cluster status` names no witness | Reasoned. It takes a crash, a restart and that death, all before the next opening | Open |
+| 3 | A leader that is told of a tail which one witness alone had needs all three to open its term. If that one dies first, the leader waits, hands over to nobody, and `cluster status` names no witness | `EarlyWordsTest`. It takes a crash, a restart and that death, all before the next opening. A leader that is not the shard's preferred one does hand over, which ends the wait | Open |
 | 4 | A witness that alone holds a later promise, from a stand-in that gave up, gets no word until the term ends. So it keeps its last entries that long | Reasoned | Open |
-| 5 | A stand-in's note names the last commit, and not the tail. If the other two replicas are later wiped, the silent one drops the tail's entries, and only devices can give them back | Reasoned | Open |
+| 5 | A stand-in's note names the last commit, and not the tail. If the other two replicas are later wiped, the silent one drops the tail's entries, and only devices can give them back | `StandInTest` | Open |
 | 6 | A node's second stand-in, for another replica, replaces its first note. The files of the first, once set aside, may then offer a closed shard an entry that had no receipt | Reasoned | Open |
 
 The first lay where no model looks. The rules were right, and the bytes were not.

@@ -2,8 +2,10 @@ package org.chainmail.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.admin.ReplicaStatus.State;
@@ -139,9 +142,40 @@ class EarlyWordsTest {
   @Test
   void aLeaderHearsOfATailFromThoseThatRestarted() throws IOException {
     create();
+    TestNode survivor = cluster.without(cluster.leader(0)).getFirst();
+
+    leaveOneToLeadThatMissedATail(survivor, Set.of());
+
+    assertThat(cluster.leader(0)).isEqualTo(survivor);
+    assertThat(survivor.commands(0)).contains("dose");
+  }
+
+  @Test
+  void itGivesWayToThemIfTheOneWitnessWithThatTailDies() throws IOException {
+    create();
+    // Any other would hand over in any case, since this one is meant to lead.
+    TestNode survivor = cluster.nodes.getFirst();
+    witness.cutOff = Set.of(survivor.name());
+    cluster.commit(0, "review", cluster.without(survivor));
+    cluster.awaitAgreement(0, cluster.nodes, List.of("review"));
+    leaveOneToLeadThatMissedATail(survivor, Set.of("w3"));
+    // Only that one can fence, which it does once it is elected.
+    await().until(() -> keepers.at("w2").promised() > keepers.latest().ballot());
+    keepers.unableToFence = Set.of();
+    witness.cutOff = Set.of();
+
+    Uninterruptibles.sleepUninterruptibly(A_WHILE.multipliedBy(3));
+
+    // A stall can bring an election that ends the wait, so a pass does not show that it is fixed.
+    Optional<TestNode> leader = cluster.findLeader(0, cluster.nodes);
+    assumeTrue(leader.isPresent(), "Known issue: no replica leads");
+    assertThat(leader.orElseThrow().commands(0)).contains("dose");
+  }
+
+  /** Those witnesses die once they have greeted the two replicas that restart. */
+  private void leaveOneToLeadThatMissedATail(TestNode survivor, Set<String> dying)
+      throws IOException {
     Map<TestNode, Path> disks = copyDisks(cluster.nodes);
-    TestNode leader = cluster.leader(0);
-    TestNode survivor = cluster.without(leader).getFirst();
     List<TestNode> restarted = cluster.without(survivor);
     cluster.isolate(survivor);
     keepers.down = Set.of("w1");
@@ -156,13 +190,12 @@ class EarlyWordsTest {
     }
     Set<String> names = Set.of(restarted.getFirst().name(), restarted.getLast().name());
     keepers.unableToFence = names;
+    witness.cutOff = Set.of();
+    keepers.down = dying;
     cluster.heal();
     restarted.forEach(TestNode::start);
     await().until(() -> restarted.stream().allMatch(it -> it.state(0) == State.FOLLOWER));
     witness.cutOff = names;
-
-    assertThat(cluster.leader(0)).isEqualTo(survivor);
-    assertThat(survivor.commands(0)).contains("dose");
   }
 
   @Test
@@ -343,7 +376,8 @@ class EarlyWordsTest {
   private void receiptWithNoLaterWord(String command) {
     keepers.lost = word -> !tailHolds(word, command);
     witness.ignoresWords = true;
-    ListMachine leader = cluster.leader(0).machines.get(0);
+    TestNode node = cluster.leader(0);
+    ListMachine leader = node.machines.get(0);
     CompletableFuture<Void> shown = new CompletableFuture<>();
     leader.propose(command).join();
     leader.replica().show(0, () -> shown.complete(null));
@@ -352,7 +386,7 @@ class EarlyWordsTest {
     await()
         .until(
             () ->
-                a.status().getShards(0).getReplicasList().stream()
+                node.status().getShards(0).getReplicasList().stream()
                     .anyMatch(
                         it -> it.getState() == State.LEADER && it.getLastPosition() >= index));
   }

@@ -2,6 +2,7 @@ package org.chainmail.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.File;
 import java.io.IOException;
@@ -179,6 +180,33 @@ class StandInTest {
     await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
     cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "obs"));
     assertThat(silent.commands(0)).doesNotContain("dose");
+  }
+
+  @Test
+  void itAlsoKeepsAReceiptThatOnlyAWordHeld() throws IOException {
+    witness.ignoresWords = true;
+    long term = silent.storedState(0).getTerm();
+    other.restoreDisk(commitOnTwoDisks("dose", it -> it.ballot() == term && it.tail().isEmpty()));
+    silent.crash();
+    witness.ignoresWords = false;
+    rest.forEach(this::start);
+    cluster.commit(0, "stop", rest);
+    cluster.awaitAgreement(0, rest, List.of("admit", "obs", "dose", "stop"));
+    await().until(this::isKept);
+    rest.forEach(TestNode::crash);
+    cluster.heal();
+    for (TestNode node : rest) {
+      node.wipe();
+    }
+
+    cluster.nodes.forEach(this::start);
+
+    await().until(() -> cluster.awaitSettled().getShards(0).getMayHaveLostData());
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "obs"));
+    assertThat(silent.commands(0))
+        .as("once it is kept, assert that, and take its line out of the README's known issues")
+        .doesNotContain("dose");
+    abort("Known issue: the closed shard has dropped it");
   }
 
   @Test

@@ -42,6 +42,9 @@ final class RaftSegment implements AutoCloseable {
   /** A sync that does not grow the file needs no journal commit, so zeros are written ahead. */
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 20).asReadOnlyBuffer();
 
+  /** Linux caches a file in pieces as large as its first writes, and counts each dirty whole. */
+  private static final int ZEROED_AT_A_TIME = PAGE_BYTES;
+
   private static final int USUAL_WRITE_BYTES = 512 << 10;
   private static final ThreadLocal<ByteBuffer> USUAL_WRITE =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(USUAL_WRITE_BYTES));
@@ -239,8 +242,10 @@ final class RaftSegment implements AutoCloseable {
     }
     writeBytes(out.flip(), start);
     if (start + bytes > fileBytes) {
-      writeBytes(ZEROS.duplicate(), (long) start + bytes);
       fileBytes = (long) start + bytes + ZEROS.capacity();
+      for (long at = (long) start + bytes; at < fileBytes; at += ZEROED_AT_A_TIME) {
+        writeBytes(ZEROS.slice(0, ZEROED_AT_A_TIME), at);
+      }
     }
     for (LogRecord record : records) {
       start = add(record, start);

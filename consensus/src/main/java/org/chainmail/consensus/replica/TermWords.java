@@ -14,9 +14,6 @@ import org.chainmail.frames.keeping.Word.Mark;
  * followers, so a receipt waits for the slower of the two. Thread-safe.
  */
 final class TermWords {
-  /** Words that tell only of a commit. */
-  private static final int SPARE_WORDS_A_TICK = 4;
-
   private record Lodged(Word word, CompletableFuture<Boolean> accepted) {}
 
   private final ReplicaContext context;
@@ -27,7 +24,7 @@ final class TermWords {
   /** The oldest first. */
   private final Deque<Lodged> lodged = new ArrayDeque<>();
 
-  private int spareWords = SPARE_WORDS_A_TICK;
+  private final SpareWords spareWords = new SpareWords();
 
   TermWords(ReplicaContext context, LogMarks marks, long term) {
     this.context = context;
@@ -55,8 +52,8 @@ final class TermWords {
     }
     Word now = lodgeIfFurther(commit);
     // The next word tells of this commit, but on a quiet shard there may be none.
-    if (spareWords > 0 && lodgeIfLater(now)) {
-      spareWords--;
+    if (spareWords.areLeft() && lodgeIfLater(now)) {
+      spareWords.onUsed();
     }
     while (lodged.element().word.end().index() < now.committed().index()) {
       lodged.remove();
@@ -72,7 +69,7 @@ final class TermWords {
   synchronized void tick() {
     Commit commit = marks.commit();
     if (isCurrent()) {
-      spareWords = SPARE_WORDS_A_TICK;
+      spareWords.onTick(commit.index());
       lodgeIfLater(lodgeIfFurther(commit));
     }
   }

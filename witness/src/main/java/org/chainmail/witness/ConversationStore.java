@@ -206,6 +206,7 @@ final class ConversationStore implements AutoCloseable {
   void noteNewFact(ConversationId conversation) {
     records.put(keyOfFacts(conversation), out -> out);
     addToIndex(conversation);
+    recent.onNewFact(conversation);
   }
 
   boolean wasRemovedSince(long time, ConversationId conversation, UserId user) {

@@ -28,6 +28,9 @@ final class FeedLink extends DialledLink {
   private static final int LOOKS_AT_A_TIME = 4096;
   private static final int BYTES_AT_A_TIME = 512 << 10;
 
+  /** Batches for listings and removals follow each other at once, and a copy is never urgent. */
+  private static final Duration BETWEEN_COPIES = Duration.ofMillis(70);
+
   private static final int IDS_AT_A_TIME = 512;
 
   /** Notices wait no longer for the other owner. A listing mends it if that one then takes over. */
@@ -46,11 +49,13 @@ final class FeedLink extends DialledLink {
   private final Queue<Integer> partitions = new ArrayDeque<>();
   private final Queue<ConversationId> conversations = new ArrayDeque<>();
   private Iterator<HeldCopy> pieces = Collections.emptyIterator();
+  private Iterator<ConversationId> missed = Collections.emptyIterator();
   private Optional<ConversationId> last = Optional.empty();
   private Share wanted = Share.NONE;
   private Share resumed = Share.NONE;
   private Share filled = Share.NONE;
   private long sinceTime;
+  private long copyAtNanos;
   private int passes;
   private boolean asked;
   private boolean copying;
@@ -89,6 +94,11 @@ final class FeedLink extends DialledLink {
 
   /** Call it before the store's cut. */
   void copySome() {
+    long nowNanos = nanoTime.getAsLong();
+    if (nowNanos - copyAtNanos < 0) {
+      return;
+    }
+    copyAtNanos = nowNanos + BETWEEN_COPIES.toNanos();
     int bytes = 0;
     for (int looks = 0;
         hasMore() && isUsable() && looks < LOOKS_AT_A_TIME && bytes < BYTES_AT_A_TIME;
@@ -97,6 +107,8 @@ final class FeedLink extends DialledLink {
         Errand copy = Errand.newBuilder().setCopy(pieces.next()).build();
         bytes += copy.getSerializedSize();
         add(copy);
+      } else if (missed.hasNext()) {
+        Optional.of(missed.next()).filter(resumed::covers).ifPresent(this::beginCopyOf);
       } else if (conversations.isEmpty()) {
         findMore();
       } else {
@@ -106,7 +118,10 @@ final class FeedLink extends DialledLink {
   }
 
   private boolean hasMore() {
-    return pieces.hasNext() || !conversations.isEmpty() || !partitions.isEmpty();
+    return pieces.hasNext()
+        || missed.hasNext()
+        || !conversations.isEmpty()
+        || !partitions.isEmpty();
   }
 
   private void findMore() {
@@ -132,7 +147,10 @@ final class FeedLink extends DialledLink {
    */
   Runnable cut(long bookmark, Share served) {
     boolean finishes = copying && !hasMore();
-    copying &= !finishes;
+    if (finishes) {
+      copying = false;
+      missed = Collections.emptyIterator();
+    }
     int pass = passes;
     FeedMark heard = standing.newestMarkOf(witness().name());
     FeedMark place =
@@ -214,9 +232,14 @@ final class FeedLink extends DialledLink {
     copying = true;
     wanted = owned;
     filled = owned.filter(standing.filled()::has);
-    resumed = since.isPresent() ? Share.decode(want.getResumed()) : Share.NONE;
+    resumed = since.isPresent() ? Share.decode(want.getResumed()).within(owned) : Share.NONE;
     sinceTime = since.orElse(0);
-    owned.stream().forEach(partitions::add);
+    copyAtNanos = nanoTime.getAsLong();
+    // Later changes are passed on as they come, so only those until now need a copy.
+    Optional<Iterator<ConversationId>> changed =
+        resumed.meets(store.inhabited()) ? store.recent().since(sinceTime) : Optional.empty();
+    missed = changed.orElse(Collections.emptyIterator());
+    (changed.isPresent() ? owned.minus(resumed) : owned).stream().forEach(partitions::add);
   }
 
   @Override
@@ -235,6 +258,7 @@ final class FeedLink extends DialledLink {
     partitions.clear();
     conversations.clear();
     pieces = Collections.emptyIterator();
+    missed = Collections.emptyIterator();
     last = Optional.empty();
   }
 }

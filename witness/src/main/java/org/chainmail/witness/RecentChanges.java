@@ -1,9 +1,12 @@
 package org.chainmail.witness;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which conversations the last commits changed. While a crowd of devices returns they are indexed
- * by user, so that a listing need not look at each of the user's conversations. For one thread.
+ * by user, so that a listing need not look at each of the user's conversations. Nor need a copy for
+ * a witness that returns. For one thread.
  */
 final class RecentChanges {
   /** So many take about as long as a commit. */
@@ -62,6 +66,10 @@ final class RecentChanges {
     }
   }
 
+  void onNewFact(ConversationId conversation) {
+    uncommitted.add(conversation);
+  }
+
   void onNewFollower(UserId user, ConversationId conversation) {
     if (index != null) {
       index.byUser.put(user, conversation);
@@ -96,6 +104,22 @@ final class RecentChanges {
     return Optional.empty();
   }
 
+  /** Each that has changed between that time and now, once. Empty if unknown. */
+  Optional<Iterator<ConversationId>> since(long time) {
+    if (time < keptAfterTime) {
+      return Optional.empty();
+    }
+    Iterable<ConversationId> all =
+        FluentIterable.from(List.copyOf(byTime.tailMap(time, false).values()))
+            .transformAndConcat(RecentChanges::decode)
+            .append(List.copyOf(uncommitted));
+    return Optional.of(Iterators.filter(all.iterator(), new HashSet<ConversationId>()::add));
+  }
+
+  private static List<ConversationId> decode(byte[] ids) {
+    return Decoder.whole(ids, "changes", in -> in.list(ConversationId::read));
+  }
+
   /** Takes the index some way back, towards the earliest time that was asked for in vain. */
   void indexSome() {
     if (index == null) {
@@ -110,8 +134,7 @@ final class RecentChanges {
     for (int added = 0; growing.afterTime > goal && added < INDEXED_AT_A_TIME; ) {
       byte[] ids = byTime.get(growing.afterTime--);
       if (ids != null) {
-        List<ConversationId> changed =
-            Decoder.whole(ids, "changes", in -> in.list(ConversationId::read));
+        List<ConversationId> changed = decode(ids);
         changed.forEach(each -> add(each, growing));
         added += changed.size();
       }

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -227,6 +229,40 @@ class ConversationStoreTest {
             indexed += store.recent().of(asker, since).isPresent() ? 1 : 0;
           }
           assertThat(indexed).isBetween(1000, 2900);
+        });
+  }
+
+  @Test
+  void whatAReturningWitnessMissedIsWhatHadChangedWhenItReturnedOrElseUnknown() throws IOException {
+    Random dice = new Random(2);
+    run(
+        store -> {
+          List<ConversationId> wards = IntStream.range(0, 200).mapToObj(it -> ward(it)).toList();
+          int known = 0;
+          for (int step = 0; step < 2000; step++) {
+            switch (dice.nextInt(10)) {
+              case 0 -> store.cut().run();
+              case 1, 2 -> store.noteNewFact(ward(dice.nextInt(200)));
+              default -> store.put(store.get(ward(dice.nextInt(200))));
+            }
+            long since = Math.max(0, store.bookmarks().nextTime() - dice.nextInt(1, 100));
+            List<ConversationId> changed =
+                wards.stream()
+                    .filter(
+                        it ->
+                            store.hasChangedSince(since, it)
+                                || store.haveFactsChangedSince(since, it))
+                    .toList();
+
+            Optional<Iterator<ConversationId>> missed = store.recent().since(since);
+            store.put(store.get(ward(dice.nextInt(200))));
+
+            if (missed.isPresent()) {
+              known++;
+              assertThat(missed.get()).toIterable().containsExactlyInAnyOrderElementsOf(changed);
+            }
+          }
+          assertThat(known).isBetween(50, 1950);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.bench.preload;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -32,6 +33,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
+import org.chainmail.wire.witness.Answer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Post;
@@ -41,6 +43,8 @@ public final class WitnessFiller {
   private static final int USERS_AT_ONCE = 64;
   private static final int ATTEMPTS = 5;
   private static final int REPLY_SECONDS = 60;
+
+  private static final Duration BETWEEN_INQUIRIES = Duration.ofMillis(200);
 
   /** Founding entries of large conversations must leave a post under its size. */
   private static final int REPORTS_PER_POST = 64;
@@ -64,7 +68,7 @@ public final class WitnessFiller {
     this.witnesses = witnesses;
   }
 
-  /** Returns once the witness holds them all. */
+  /** Returns once both owners hold them all. */
   public void fill() {
     if (witnesses.isEmpty() || run.assignment().getLight()) {
       return;
@@ -103,10 +107,33 @@ public final class WitnessFiller {
         CompletableFuture<Void> held = answers.expect(post.getAsksList());
         connection.send(post);
         held.orTimeout(REPLY_SECONDS, TimeUnit.SECONDS).join();
+        if (witnesses.size() > 1) {
+          awaitBothOwners(post.getAsksList(), connection, answers);
+        }
       }
     } finally {
       connection.close();
     }
+  }
+
+  /**
+   * A second owner that falls far behind loses its feed. It would still be copying during the run,
+   * and would list every device in full if it took over.
+   */
+  private static void awaitBothOwners(
+      List<ByteString> conversations, Connection connection, Answers answers) {
+    Post.Builder post = Post.newBuilder();
+    conversations.forEach(it -> post.addInquiriesBuilder().setConversation(it));
+    Stopwatch waited = Stopwatch.createStarted();
+    while (waited.elapsed().toSeconds() < REPLY_SECONDS) {
+      CompletableFuture<Boolean> held = answers.expectOfBoth(conversations.size());
+      connection.send(post.build());
+      if (held.orTimeout(REPLY_SECONDS, TimeUnit.SECONDS).join()) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_INQUIRIES);
+    }
+    throw new CompletionException(new IOException("a second owner does not catch up"));
   }
 
   /** Posts are not acknowledged, so it asks about the last conversation of each shard. */
@@ -138,6 +165,16 @@ public final class WitnessFiller {
   private static final class Answers implements FrameHandler {
     private final Set<ByteString> awaited = new HashSet<>();
     private CompletableFuture<Void> all = new CompletableFuture<>();
+    private CompletableFuture<Boolean> both = new CompletableFuture<>();
+    private int answersDue;
+    private boolean bothHold;
+
+    synchronized CompletableFuture<Boolean> expectOfBoth(int inquiries) {
+      answersDue = inquiries;
+      bothHold = true;
+      both = new CompletableFuture<>();
+      return both;
+    }
 
     synchronized CompletableFuture<Void> expect(List<ByteString> conversations) {
       awaited.addAll(conversations);
@@ -147,7 +184,16 @@ public final class WitnessFiller {
 
     @Override
     public synchronized void onFrame(ByteBuf frame) throws IOException {
-      for (Dossier dossier : Bulletin.parseFrom(frame.nioBuffer()).getDossiersList()) {
+      Bulletin bulletin = Bulletin.parseFrom(frame.nioBuffer());
+      for (Answer answer : bulletin.getAnswersList()) {
+        bothHold &=
+            !answer.getPartial()
+                && answer.getDossiersList().stream().allMatch(it -> it.getReceiptsCount() > 0);
+        if (--answersDue == 0) {
+          both.complete(bothHold);
+        }
+      }
+      for (Dossier dossier : bulletin.getDossiersList()) {
         if (dossier.getReceiptsCount() == 0) {
           all.completeExceptionally(new IOException("it holds no head that it was just given"));
         }
@@ -160,6 +206,7 @@ public final class WitnessFiller {
     @Override
     public synchronized void onClose(Disconnect why) {
       all.completeExceptionally(why);
+      both.completeExceptionally(why);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.chainmail.frames;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import org.chainmail.wire.witness.LastHeads;
@@ -25,9 +26,9 @@ public final class LastHeadsFrames {
   }
 
   /** Empty for a frame of another kind. */
-  public static Optional<LastHeads> decode(byte[] frame) throws InvalidProtocolBufferException {
-    return frame.length > 0 && frame[0] == MARKER
-        ? Optional.of(LastHeads.parser().parseFrom(frame, 1, frame.length - 1))
+  public static Optional<LastHeads> decode(ByteBuffer frame) throws InvalidProtocolBufferException {
+    return frame.hasRemaining() && frame.get() == MARKER
+        ? Optional.of(LastHeads.parseFrom(frame))
         : Optional.empty();
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,7 +22,7 @@ import java.util.zip.CRC32C;
  * overlap. It is written in place, since a file that grows takes twice as long to sync. A second
  * copy, which is not synced, stands in if the first is damaged. Thread-safe.
  */
-final class JournalHalf {
+final class JournalHalf implements Closeable {
   private static final int PAGE_BYTES = 4096;
 
   /** A checksum of the rest, its length, and the edition. */
@@ -47,6 +50,11 @@ final class JournalHalf {
 
   private final Path first;
   private final Path second;
+  private final FileChannel toSecond;
+
+  /** Each sync takes one for itself, since a failed write is reported once for each descriptor. */
+  private final Queue<FileChannel> toFirst = new ConcurrentLinkedQueue<>();
+
   private volatile long zeroedNanos;
 
   JournalHalf(Path folder, String name, long zeroedNanos) throws IOException {
@@ -61,6 +69,7 @@ final class JournalHalf {
         }
       }
     }
+    toSecond = FileChannel.open(second, WRITE);
   }
 
   Run read() throws IOException {
@@ -95,10 +104,16 @@ final class JournalHalf {
     return new Run(edition, records);
   }
 
-  /** Each opens the file, since a failed write is reported once for each descriptor. */
   void writeAndSync(ByteBuffer batch, long at) throws IOException {
-    write(first, batch, at, true);
-    write(second, batch, at, false);
+    FileChannel idle = toFirst.poll();
+    FileChannel file = idle == null ? FileChannel.open(first, WRITE) : idle;
+    try {
+      write(file, batch, at);
+      file.force(false);
+    } finally {
+      toFirst.add(file);
+    }
+    write(toSecond, batch, at);
   }
 
   long zeroedNanos() {
@@ -107,20 +122,32 @@ final class JournalHalf {
 
   void zero(long nowNanos) throws IOException {
     for (Path copy : List.of(first, second)) {
-      int size = Math.toIntExact(Files.size(copy));
-      write(copy, ByteBuffer.allocate(size), 0, size > 0);
+      try (FileChannel file = FileChannel.open(copy, WRITE)) {
+        long size = file.size();
+        // Linux caches in pieces as large as the writes, and later dirties each piece whole.
+        ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
+        for (long at = 0; at < size; at += PAGE_BYTES) {
+          write(file, page, at);
+        }
+        if (size > 0) {
+          file.force(false);
+        }
+      }
     }
     zeroedNanos = nowNanos;
   }
 
-  private static void write(Path copy, ByteBuffer bytes, long at, boolean sync) throws IOException {
-    try (FileChannel file = FileChannel.open(copy, WRITE)) {
-      for (ByteBuffer rest = bytes.slice(); rest.hasRemaining(); ) {
-        file.write(rest, at + rest.position());
-      }
-      if (sync) {
-        file.force(false);
-      }
+  private static void write(FileChannel file, ByteBuffer bytes, long at) throws IOException {
+    for (ByteBuffer rest = bytes.slice(); rest.hasRemaining(); ) {
+      file.write(rest, at + rest.position());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    toSecond.close();
+    for (FileChannel file : toFirst) {
+      file.close();
     }
   }
 

@@ -77,6 +77,10 @@ final class Keeper {
     }
   }
 
+  void close() throws IOException {
+    journal.close();
+  }
+
   private void writeAndAnswer() {
     if (journal.isBusy() || (unanswered.isEmpty() && !journal.isUntidy())) {
       return;

@@ -198,6 +198,12 @@ final class KeeperJournal {
                 ownThread);
   }
 
+  /** Once nothing writes any more. */
+  void close() throws IOException {
+    current.close();
+    spare.close();
+  }
+
   private void onSynced(Batch batch) {
     batch.synced = true;
     while (!unsynced.isEmpty() && unsynced.element().synced) {

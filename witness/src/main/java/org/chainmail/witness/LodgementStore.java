@@ -20,9 +20,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
@@ -40,6 +42,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Acquaintance;
 import org.chainmail.wire.witness.Lodgements;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each relay node's last word on how far its shards have come, so that nodes which return
@@ -69,7 +72,11 @@ final class LodgementStore {
   private final JointWords joint;
   private final Keeper keeper;
   private final LodgedChanges changes;
-  private final List<LastingChange> unwrittenChanges = new ArrayList<>();
+  private final Executor syncers;
+  private final BlockingQueue<LastingChange> unwrittenChanges = new LinkedBlockingQueue<>();
+
+  /** Completes on this thread, once all changes so far survive a loss of power. */
+  private CompletableFuture<Void> changesKept = CompletableFuture.completedFuture(null);
 
   /** Until a word has to be synced, each node has its own, as in release 0.4.0. */
   private final Map<String, WordFiles> ownFiles = new ConcurrentHashMap<>();
@@ -101,6 +108,7 @@ final class LodgementStore {
     this.afterReads = afterReads;
     this.ticker = ticker;
     this.changes = changes;
+    syncers = overlap.syncers();
     joint = new JointWords(folder, overlap, afterReads);
     keeper =
         new Keeper(folder.resolveSibling("kept"), overlap, afterReads, ticker, stored, onFailure);
@@ -201,15 +209,27 @@ final class LodgementStore {
           Disconnect.Reason.BUSY, "it holds too many changes that no owner has taken");
     }
     unwrittenChanges.add(change);
-    if (unwrittenChanges.size() == 1) {
-      afterReads.execute(() -> onDisk(this::writeChanges));
+    // A new file waits for the file system's journal, and so for all that devices have it write.
+    changesKept =
+        changesKept
+            .thenRunAsync(this::writeChanges, syncers)
+            .whenCompleteAsync((_, failure) -> failOn(failure), afterReads);
+  }
+
+  private void writeChanges() {
+    List<LastingChange> some = new ArrayList<>();
+    if (unwrittenChanges.drainTo(some) > 0) {
+      try {
+        changes.keep(some);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
-  private void writeChanges() throws IOException {
-    if (!unwrittenChanges.isEmpty()) {
-      changes.keep(unwrittenChanges);
-      unwrittenChanges.clear();
+  private void failOn(@Nullable Throwable failure) {
+    if (failure != null) {
+      onFailure.accept(new IllegalStateException("a lodgement could not be synced", failure));
     }
   }
 
@@ -231,7 +251,6 @@ final class LodgementStore {
     if (unanswered.isEmpty() || joint.isBusy()) {
       return;
     }
-    writeChanges();
     CompletableFuture<Void> kept = CompletableFuture.completedFuture(null);
     if (mustSync || !joint.words().isEmpty()) {
       kept = joint.putAll(unwritten);
@@ -244,16 +263,11 @@ final class LodgementStore {
     Multiset<Connection> waiting = ImmutableMultiset.copyOf(unanswered);
     unanswered.clear();
     // In order, since a node matches answers to words by counting.
-    lastAnswers = lastAnswers.runAfterBoth(kept, () -> answer(waiting));
+    lastAnswers =
+        CompletableFuture.allOf(lastAnswers, kept, changesKept).thenRun(() -> answer(waiting));
     var _ =
-        kept.whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                onDisk(this::writeAndAnswer);
-              } else {
-                onFailure.accept(new IllegalStateException("a word could not be synced", failure));
-              }
-            });
+        kept.whenComplete((_, failure) -> failOn(failure))
+            .thenRun(() -> onDisk(this::writeAndAnswer));
   }
 
   private void answer(Multiset<Connection> waiting) {
@@ -281,6 +295,7 @@ final class LodgementStore {
   void close() {
     ownFiles.values().forEach(files -> onDisk(files::close));
     onDisk(joint::close);
+    onDisk(keeper::close);
   }
 
   private Lodgements.Builder all() throws IOException {

@@ -85,7 +85,7 @@ final class OwnerThread {
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
-        Optional<LastHeads> heads = LastHeadsFrames.decode(ByteBufUtil.getBytes(frame));
+        Optional<LastHeads> heads = LastHeadsFrames.decode(frame.nioBuffer());
         if (heads.isPresent()) {
           guarded(() -> loop.execute(() -> takeHeads(connection, node, heads.get()))).run();
         } else {

@@ -4,13 +4,10 @@ import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -42,6 +39,7 @@ import org.chainmail.wire.monitor.SyncTimes;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
+import org.chainmail.wire.transport.Precedence;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.UnlessRevoked;
@@ -59,18 +57,6 @@ public final class Witness implements AutoCloseable {
 
   private static final int PASS_ON_MILLIS = 100;
   private static final int LONGEST_LEAVE_SECONDS = 20;
-
-  /** Masks keep browsers' scripts from fooling proxies. Between witnesses they only cost time. */
-  private static final Route UNMASKED =
-      new Route() {
-        @Override
-        public void onAdmitted(Channel channel, ServerRole server) {
-          channel
-              .pipeline()
-              .replace(
-                  WebSocketFrameEncoder.class, "unmasked", new WebSocket13FrameEncoder(() -> 0));
-        }
-      };
 
   private record Opened(Database database, WitnessService service) {}
 
@@ -114,6 +100,7 @@ public final class Witness implements AutoCloseable {
     if (identity.certificate().role() != Role.WITNESS) {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
+    nodes.execute(Precedence::claim);
     Path heads = config.data().resolve("heads");
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
@@ -223,7 +210,7 @@ public final class Witness implements AutoCloseable {
       return client.connect(
           address,
           identity.signer(),
-          UNMASKED,
+          Route.UNMASKED,
           UnlessRevoked.opening(directory::isRevoked, noting));
     };
   }

@@ -61,7 +61,7 @@ class LodgedChangesTest {
     return offered;
   }
 
-  private static LastingChange changeIn(int shard) {
+  static LastingChange changeIn(int shard) {
     ConversationId ward = new ConversationId(shard, Hash.ZERO);
     Receipt receipt =
         Receipt.sign(

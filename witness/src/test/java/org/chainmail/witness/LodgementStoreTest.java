@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.chainmail.frames.LodgementFrame;
 import org.chainmail.frames.LodgementFrame.Care;
+import org.chainmail.frames.keeping.KeeperFrames;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Role;
@@ -35,7 +36,9 @@ import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.monitor.SyncTimes;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.KeeperRequest;
 import org.chainmail.wire.witness.Lodgements;
+import org.chainmail.wire.witness.SignedWord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,6 +265,35 @@ class LodgementStoreTest {
       Files.write(damaged, whole);
     }
     assertThat(answered).isEqualTo(lodged);
+  }
+
+  @Test
+  void aChangeThatIsBeingSyncedHoldsUpItsOwnWordAndNoShardsWord() throws IOException {
+    times.record(Duration.ofDays(1).toNanos());
+    EmbeddedChannel thread = new EmbeddedChannel();
+    afterReads = thread.eventLoop();
+    EmbeddedChannel link = new EmbeddedChannel();
+    FrameHandler leader = connect(open(), link, node);
+    assertThat(saidOn(link)).hasSize(1);
+    SignedWord.Builder fence =
+        SignedWord.newBuilder()
+            .setClaims(SignedWord.Claims.newBuilder().setBallot(1).build().toByteString());
+
+    leader.onFrame(Unpooled.wrappedBuffer(LodgedChangesTest.changeIn(0).encode().toByteArray()));
+    lodge(leader, Care.SYNC, LAST);
+    leader.onFrame(
+        Unpooled.wrappedBuffer(
+            KeeperFrames.encode(KeeperRequest.newBuilder().setFence(fence).build())));
+    thread.runPendingTasks();
+    syncs.getLast().run();
+    thread.runPendingTasks();
+
+    assertThat(saidOn(link)).map(Lodgements::getAnswersCount).containsExactly(1);
+    assertThat(folder.resolve("changes")).isEmptyDirectory();
+    syncs.getFirst().run();
+    thread.runPendingTasks();
+    assertThat(saidOn(link)).map(Lodgements::getAcknowledges).containsExactly(true);
+    assertThat(folder.resolve("changes")).isNotEmptyDirectory();
   }
 
   private LodgementStore open() throws IOException {

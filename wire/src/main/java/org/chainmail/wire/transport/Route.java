@@ -2,11 +2,25 @@ package org.chainmail.wire.transport;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import org.chainmail.frames.identity.ServerRole;
 
 /** How a client reaches servers: the place for a proxy or an emulated link. */
 public interface Route {
   Route DIRECT = new Route() {};
+
+  /** Masks keep browsers' scripts from fooling proxies. Between servers they only cost time. */
+  Route UNMASKED =
+      new Route() {
+        @Override
+        public void onAdmitted(Channel channel, ServerRole server) {
+          channel
+              .pipeline()
+              .replace(
+                  WebSocketFrameEncoder.class, "unmasked", new WebSocket13FrameEncoder(() -> 0));
+        }
+      };
 
   /** The address to dial in place of an advertised one. */
   default HostAndPort remap(HostAndPort address) {

@@ -45,6 +45,15 @@ final class BadSeconds {
           row.path("relay_cores"),
           busiestNode(row),
           longestWaits(row));
+      for (JsonNode delay : report.at("/trace/each_second_waited_for/" + row.get("second"))) {
+        out.printf(
+            "%19s%% waited %s ms: %s (mostly %s, of %s machines)%n",
+            whole(delay.get("percent")),
+            whole(delay.get("mean_ms")),
+            delay.get("stage").asText(),
+            delay.get("machine").asText(),
+            delay.get("machines"));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.lab.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import org.chainmail.lab.bench.trace.Stages;
 /** The part of a {@link Report} that says where the time went. */
 final class TraceReport {
   private static final int MOST_CULPRITS = 50;
+  private static final int MOST_DELAYS = 3;
 
   private final Tracing.Findings found;
   private final Latencies headline;
@@ -45,10 +47,14 @@ final class TraceReport {
     trace.set("clock_uncertainty_ms", millis((double) found.clockErrorMicros()));
     ArrayNode stages = trace.putArray("stages");
     ArrayNode culprits = trace.putArray("slowest_waited_for");
+    ObjectNode bySecond = trace.putObject("each_second_waited_for");
     if (!found.deliveries().isEmpty()) {
       Breakdown breakdown = new Breakdown(found.deliveries());
       Stages.IN_ORDER.forEach(stage -> addStage(stages, stage, breakdown));
       breakdown.culprits().stream().limit(MOST_CULPRITS).forEach(it -> addCulprit(culprits, it));
+      breakdown
+          .delaysBySecond()
+          .forEach((second, delays) -> addDelays(bySecond.putArray(second.toString()), delays));
     }
     addLimit(report, hasEmulatedSites ? List.of() : found.trips());
     addMachines(report.putArray("machine_time"));
@@ -89,6 +95,15 @@ final class TraceReport {
     row.set("percent", Report.number(100 * culprit.share()));
     row.set("mean_ms", millis(culprit.meanMicros()));
     describe(row, culprit.machine());
+  }
+
+  private static void addDelays(ArrayNode rows, List<Breakdown.Delay> delays) {
+    for (Breakdown.Delay delay : Iterables.limit(delays, MOST_DELAYS)) {
+      ObjectNode row = rows.addObject().put("stage", delay.stage());
+      row.set("percent", Report.number(100 * delay.share()));
+      row.set("mean_ms", millis(delay.meanMicros()));
+      row.put("machine", delay.worst()).put("machines", delay.machines());
+    }
   }
 
   private void describe(ObjectNode row, String process) {

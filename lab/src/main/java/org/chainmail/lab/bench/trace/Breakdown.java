@@ -1,5 +1,9 @@
 package org.chainmail.lab.bench.trace;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +12,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.chainmail.cluster.trace.Journey;
 import org.chainmail.cluster.trace.Passage.Leg;
 import org.chainmail.relay.trace.Step;
@@ -20,6 +26,9 @@ public final class Breakdown {
   /** Some of the slowest 1% lost most of their time there. */
   public record Culprit(String stage, String machine, double share, double meanMicros) {}
 
+  /** Some of one second's slowest 1% lost most of their time in a stage, on so many machines. */
+  public record Delay(String stage, double share, double meanMicros, String worst, int machines) {}
+
   private record Spot(String stage, String machine) {}
 
   private record SpotInSecond(Spot spot, long second) {
@@ -29,6 +38,7 @@ public final class Breakdown {
     }
   }
 
+  private final List<Sampled> sorted;
   private final List<Sampled> typical;
   private final List<Sampled> slowest;
   private final Map<Spot, LongSummaryStatistics> bySpot = new HashMap<>();
@@ -37,9 +47,10 @@ public final class Breakdown {
 
   /** There must be some, with the quickest first. */
   public Breakdown(List<Sampled> sorted) {
+    this.sorted = sorted;
     int count = sorted.size();
     typical = sorted.subList(count * 45 / 100, Math.ceilDiv(count * 55, 100));
-    slowest = sorted.subList(count - Math.ceilDiv(count, 100), count);
+    slowest = slowestOf(sorted);
     for (Sampled delivery : sorted) {
       for (Leg leg : delivery.passage().legs()) {
         count(leg, leg.to());
@@ -48,6 +59,10 @@ public final class Breakdown {
         }
       }
     }
+  }
+
+  private static List<Sampled> slowestOf(List<Sampled> sorted) {
+    return sorted.subList(sorted.size() - Math.ceilDiv(sorted.size(), 100), sorted.size());
   }
 
   private void count(Leg leg, String machine) {
@@ -84,6 +99,34 @@ public final class Breakdown {
 
   /** Each of the slowest 1% is put down to the leg that was furthest over the typical time. */
   public List<Culprit> culprits() {
+    return culpritsOf(slowest);
+  }
+
+  /** A fault has phases with different causes, and the worst would hide the rest. */
+  public SortedMap<Long, List<Delay>> delaysBySecond() {
+    return sorted.stream()
+        .collect(
+            groupingBy(
+                it -> it.scheduledMicros() / 1_000_000,
+                TreeMap::new,
+                collectingAndThen(toList(), all -> byStage(culpritsOf(slowestOf(all))))));
+  }
+
+  private static List<Delay> byStage(List<Culprit> worstFirst) {
+    return worstFirst.stream().collect(groupingBy(Culprit::stage)).values().stream()
+        .map(Breakdown::together)
+        .sorted(Comparator.comparingDouble(Delay::share).reversed())
+        .toList();
+  }
+
+  private static Delay together(List<Culprit> ofOneStage) {
+    double share = ofOneStage.stream().mapToDouble(Culprit::share).sum();
+    double micros = ofOneStage.stream().mapToDouble(it -> it.share * it.meanMicros).sum() / share;
+    Culprit worst = ofOneStage.getFirst();
+    return new Delay(worst.stage, share, micros, worst.machine, ofOneStage.size());
+  }
+
+  private List<Culprit> culpritsOf(List<Sampled> slowest) {
     Map<Spot, LongSummaryStatistics> blamed = new HashMap<>();
     for (Sampled delivery : slowest) {
       Leg worst =

@@ -69,6 +69,10 @@ class BreakdownTest {
         .singleElement()
         .extracting(Breakdown.Culprit::stage, Breakdown.Culprit::machine)
         .containsExactly(stage, machine);
+    assertThat(breakdown.delaysBySecond().get(0L))
+        .singleElement()
+        .extracting(Breakdown.Delay::stage, Breakdown.Delay::worst, Breakdown.Delay::machines)
+        .containsExactly(stage, machine, 1);
     assertThat(breakdown.machines(stage).getLast().machine()).isEqualTo(machine);
     assertThat(breakdown.slowestMicros(stage)).isCloseTo(PlayedRun.PLANTED_MICROS, within(5_000.0));
     assertThat(traced.getLast().relayMicros() < PlayedRun.PLANTED_MICROS)

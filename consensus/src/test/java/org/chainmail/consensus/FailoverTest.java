@@ -75,6 +75,52 @@ class FailoverTest {
   }
 
   @Test
+  void followerStillCountsWithMoreUnappliedThanItsMemoryHolds() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      List<TestNode> followers = cluster.without(cluster.leader(0));
+      TestNode slow = followers.getFirst();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      slow.machines.get(0).beforeApplying = released::join;
+      List<String> orders = IntStream.range(0, 150).mapToObj(i -> "order " + i).toList();
+      try {
+        cluster.commit(0, "first");
+        await().until(() -> slow.state(0) == ReplicaStatus.State.CATCHING_UP);
+        followers.getLast().crash();
+        orders.forEach(order -> cluster.commit(0, order + " ".repeat(1 << 20)));
+      } finally {
+        released.complete(null);
+      }
+      await().until(() -> slow.commands(0).containsAll(orders));
+      assertThat(slow.commands(0)).isEqualTo(cluster.leader(0).commands(0));
+    }
+  }
+
+  @Test
+  void winnerThatHasMuchToApplyPassesOnItsLogAndTheLead() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode leader = cluster.leader(0);
+      TestNode slow = cluster.without(leader).getFirst();
+      TestNode quick = cluster.without(leader).getLast();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      slow.machines.get(0).beforeApplying = released::join;
+      try {
+        cluster.commit(0, "stop dose");
+        await().until(() -> slow.state(0) == ReplicaStatus.State.CATCHING_UP);
+        cluster.awaitAgreement(0, List.of(quick), List.of("stop dose"));
+        cluster.cut(leader, quick);
+        cluster.commit(0, "only the slow one can win", List.of(leader));
+        leader.crash();
+
+        cluster.commit(0, "give dose", List.of(quick));
+        assertThat(quick.commands(0))
+            .containsSubsequence("stop dose", "only the slow one can win", "give dose");
+      } finally {
+        released.complete(null);
+      }
+    }
+  }
+
+  @Test
   void isolatedLeaderCommitsNothingAndConfirmsNoRead() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
       cluster.commit(0, "before");

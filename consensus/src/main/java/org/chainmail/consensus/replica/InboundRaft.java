@@ -142,6 +142,9 @@ final class InboundRaft {
               "its memory is full of entries that are not yet known to be committed"));
     } else if (contradictsApplied(append, response)) {
       return giveWay();
+    } else if (response == null // It is being stored.
+        || (response instanceof AppendEntriesResponse reply && reply.getSuccess())) {
+      node.unapplied().onCommitted(Math.min(append.getCommittedIndex(), append.getPrevLogIndex()));
     }
     return response;
   }
@@ -223,6 +226,7 @@ final class InboundRaft {
         context.applied(),
         node.getLastAppliedLogIndex(),
         node.getLastCommittedIndex(),
+        node.unapplied().leftOnDisk(),
         context.witnesses().panel().getIndex());
   }
 

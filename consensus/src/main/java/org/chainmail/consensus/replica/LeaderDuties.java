@@ -57,6 +57,7 @@ final class LeaderDuties {
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
       handover = null;
+      yieldIfBehind();
       return;
     }
     Placement placement = context.placement();
@@ -75,6 +76,28 @@ final class LeaderDuties {
       long term = driver.leaderTerm();
       nextPanel()
           .ifPresentOrElse(panel -> propose(panel, term), () -> moveTowards(placement, term));
+    }
+  }
+
+  /**
+   * The longest log wins an election, however much of it is still to be applied. JRaft hands over
+   * only after that, so the winner steps down once a quicker replica has its log.
+   */
+  private void yieldIfBehind() {
+    long due = node.unapplied().leftOnDisk();
+    if (node.getLastAppliedLogIndex() >= due || !node.isLeader(false)) {
+      return;
+    }
+    for (String other : context.placement().getVotersList()) {
+      ReplicaStatus status = reports.of(other, context.group()).getStatus();
+      if (status.getState() == ReplicaStatus.State.FOLLOWER
+          && status.getTerm() == context.term()
+          && status.getAppliedPosition() >= due
+          && status.getLastPosition() >= node.getLastLogIndex()) {
+        log.info("{} has much to apply, so it leaves the lead to {}", context, other);
+        node.takeTerm(context.term() + 1);
+        return;
+      }
     }
   }
 

@@ -318,7 +318,7 @@ final class LocalReplica implements Replica {
             Running parts = running;
             if (parts != null && parts.node.getNodeState().isActive()) {
               appliedIndex = parts.node.getLastAppliedLogIndex();
-              parts.node.measureLag(nowNanos);
+              parts.node.measureLag(driver.lastOffered(), nowNanos);
               parts.node.adoptMapsVoters();
               parts.node.paceElections(nowNanos);
               driver.tick();

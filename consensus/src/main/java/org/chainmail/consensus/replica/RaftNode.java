@@ -77,6 +77,7 @@ final class RaftNode extends NodeImpl {
   private final AtomicLong commitShown = new AtomicLong();
   private final Lag applying = new Lag(Duration.ofSeconds(1));
   private final Lag committing = new Lag(Duration.ofMillis(80));
+  private final UnappliedLog unapplied = new UnappliedLog(this);
   private volatile long leadersCommit;
   private volatile boolean behind;
   private volatile boolean stalled;
@@ -204,13 +205,21 @@ final class RaftNode extends NodeImpl {
     leadersCommit = commit;
   }
 
-  void measureLag(long nowNanos) {
+  UnappliedLog unapplied() {
+    return unapplied;
+  }
+
+  /** The machine has been given the entries up to that one. */
+  void measureLag(long offered, long nowNanos) {
     applying.onTick(isLeader(false) || getLeaderId() == null ? 0 : leadersCommit, nowNanos);
     committing.onTick(context.store().last().getIndex(), nowNanos);
     long commit = commitShown.get();
     stalled = commit == commitAtLastTick && committing.trails(commit);
     commitAtLastTick = commit;
-    behind = applying.trails(getLastAppliedLogIndex());
+    long applied = getLastAppliedLogIndex();
+    boolean trails = applying.trails(applied);
+    unapplied.onTick(trails, Math.max(offered, applied), nowNanos);
+    behind = trails || (getLeaderId() == null && applied < unapplied.leftOnDisk());
   }
 
   /** Whether this follower has yet to apply what its leader had committed a second ago. */

@@ -45,7 +45,8 @@ final class BadSeconds {
           row.path("relay_cores"),
           busiestNode(row),
           longestWaits(row));
-      for (JsonNode delay : report.at("/trace/each_second_waited_for/" + row.get("second"))) {
+      for (JsonNode delay :
+          report.at("/trace/seconds/" + row.get("second") + "/slowest_waited_for")) {
         out.printf(
             "%19s%% waited %s ms: %s (mostly %s, of %s machines)%n",
             whole(delay.get("percent")),

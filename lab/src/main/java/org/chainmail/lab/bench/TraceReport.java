@@ -47,14 +47,12 @@ final class TraceReport {
     trace.set("clock_uncertainty_ms", millis((double) found.clockErrorMicros()));
     ArrayNode stages = trace.putArray("stages");
     ArrayNode culprits = trace.putArray("slowest_waited_for");
-    ObjectNode bySecond = trace.putObject("each_second_waited_for");
+    ObjectNode bySecond = trace.putObject("seconds");
     if (!found.deliveries().isEmpty()) {
       Breakdown breakdown = new Breakdown(found.deliveries());
       Stages.IN_ORDER.forEach(stage -> addStage(stages, stage, breakdown));
       breakdown.culprits().stream().limit(MOST_CULPRITS).forEach(it -> addCulprit(culprits, it));
-      breakdown
-          .delaysBySecond()
-          .forEach((second, delays) -> addDelays(bySecond.putArray(second.toString()), delays));
+      breakdown.bySecond().forEach((at, it) -> addSecond(bySecond.putObject(at.toString()), it));
     }
     addLimit(report, hasEmulatedSites ? List.of() : found.trips());
     addMachines(report.putArray("machine_time"));
@@ -97,8 +95,11 @@ final class TraceReport {
     describe(row, culprit.machine());
   }
 
-  private static void addDelays(ArrayNode rows, List<Breakdown.Delay> delays) {
-    for (Breakdown.Delay delay : Iterables.limit(delays, MOST_DELAYS)) {
+  private static void addSecond(ObjectNode json, Breakdown.Second second) {
+    ObjectNode typical = json.putObject("typical_ms");
+    second.typicalMicros().forEach((stage, micros) -> typical.set(stage, millis(micros)));
+    ArrayNode rows = json.putArray("slowest_waited_for");
+    for (Breakdown.Delay delay : Iterables.limit(second.delays(), MOST_DELAYS)) {
       ObjectNode row = rows.addObject().put("stage", delay.stage());
       row.set("percent", Report.number(100 * delay.share()));
       row.set("mean_ms", millis(delay.meanMicros()));

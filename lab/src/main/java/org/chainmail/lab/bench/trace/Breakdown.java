@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.chainmail.cluster.trace.Journey;
 import org.chainmail.cluster.trace.Passage.Leg;
 import org.chainmail.relay.trace.Step;
@@ -28,6 +30,9 @@ public final class Breakdown {
 
   /** Some of one second's slowest 1% lost most of their time in a stage, on so many machines. */
   public record Delay(String stage, double share, double meanMicros, String worst, int machines) {}
+
+  /** The deliveries that were scheduled in one second. */
+  public record Second(Map<String, Double> typicalMicros, List<Delay> delays) {}
 
   private record Spot(String stage, String machine) {}
 
@@ -48,8 +53,7 @@ public final class Breakdown {
   /** There must be some, with the quickest first. */
   public Breakdown(List<Sampled> sorted) {
     this.sorted = sorted;
-    int count = sorted.size();
-    typical = sorted.subList(count * 45 / 100, Math.ceilDiv(count * 55, 100));
+    typical = typicalOf(sorted);
     slowest = slowestOf(sorted);
     for (Sampled delivery : sorted) {
       for (Leg leg : delivery.passage().legs()) {
@@ -59,6 +63,10 @@ public final class Breakdown {
         }
       }
     }
+  }
+
+  private static List<Sampled> typicalOf(List<Sampled> sorted) {
+    return sorted.subList(sorted.size() * 45 / 100, Math.ceilDiv(sorted.size() * 55, 100));
   }
 
   private static List<Sampled> slowestOf(List<Sampled> sorted) {
@@ -99,17 +107,26 @@ public final class Breakdown {
 
   /** Each of the slowest 1% is put down to the leg that was furthest over the typical time. */
   public List<Culprit> culprits() {
-    return culpritsOf(slowest);
+    return culpritsOf(slowest, this::typicalMicros);
   }
 
   /** A fault has phases with different causes, and the worst would hide the rest. */
-  public SortedMap<Long, List<Delay>> delaysBySecond() {
+  public SortedMap<Long, Second> bySecond() {
     return sorted.stream()
         .collect(
             groupingBy(
                 it -> it.scheduledMicros() / 1_000_000,
                 TreeMap::new,
-                collectingAndThen(toList(), all -> byStage(culpritsOf(slowestOf(all))))));
+                collectingAndThen(toList(), this::secondOf)));
+  }
+
+  private Second secondOf(List<Sampled> sorted) {
+    Map<String, Double> typical = new LinkedHashMap<>();
+    Stages.IN_ORDER.forEach(stage -> typical.put(stage, mean(typicalOf(sorted), stage)));
+    // Either may be long itself: this second's in a backlog, and the run's after a long outage.
+    ToDoubleFunction<String> usual =
+        stage -> Math.min(typical.getOrDefault(stage, 0.0), typicalMicros(stage));
+    return new Second(typical, byStage(culpritsOf(slowestOf(sorted), usual)));
   }
 
   private static List<Delay> byStage(List<Culprit> worstFirst) {
@@ -126,13 +143,14 @@ public final class Breakdown {
     return new Delay(worst.stage, share, micros, worst.machine, ofOneStage.size());
   }
 
-  private List<Culprit> culpritsOf(List<Sampled> slowest) {
+  private List<Culprit> culpritsOf(List<Sampled> slowest, ToDoubleFunction<String> usualMicros) {
     Map<Spot, LongSummaryStatistics> blamed = new HashMap<>();
     for (Sampled delivery : slowest) {
       Leg worst =
           Collections.max(
               delivery.passage().legs(),
-              Comparator.comparingDouble(leg -> leg.micros() - typicalMicros(leg.stage())));
+              Comparator.comparingDouble(
+                  leg -> leg.micros() - usualMicros.applyAsDouble(leg.stage())));
       blamed
           .computeIfAbsent(
               new Spot(worst.stage(), machineFor(worst, delivery)),

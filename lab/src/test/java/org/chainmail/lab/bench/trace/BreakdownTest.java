@@ -69,7 +69,7 @@ class BreakdownTest {
         .singleElement()
         .extracting(Breakdown.Culprit::stage, Breakdown.Culprit::machine)
         .containsExactly(stage, machine);
-    assertThat(breakdown.delaysBySecond().get(0L))
+    assertThat(breakdown.bySecond().get(0L).delays())
         .singleElement()
         .extracting(Breakdown.Delay::stage, Breakdown.Delay::worst, Breakdown.Delay::machines)
         .containsExactly(stage, machine, 1);

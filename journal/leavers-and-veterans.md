@@ -1,4 +1,4 @@
-# Thousands of leavers, thousands of conversations, and everyone's acknowledgement
+# Thousands of leavers, and thousands of conversations
 
 ## Leavers
 
@@ -30,9 +30,3 @@ Each is one run on a busy machine, of a whole `send` command. The last took no m
 
 The first commands after her first fetch cost more, up to 7.9 s, for a reason that was not found.
 What is left at rest is reading every head at the start, and hashing them for the first sync. Those digests would have to be stored.
-
-## Everyone acknowledges
-
-This was not changed. In a ward of 2,000 it takes 1.6 GB of pushes, since each of 2,000 entries of 400 bytes goes to 2,000 devices. 100 MB would leave 25 bytes for each, and a signature alone has 64.
-So no shorter form and no batching can reach it. Members must stop receiving each other's acknowledgements, and while those are entries of the ward's chain they cannot skip them, since they could not tell them from a withheld message.
-They would have to be signed outside the chain, as a notice's are, and enter it in batches by a root.

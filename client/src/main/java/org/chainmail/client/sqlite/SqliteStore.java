@@ -75,7 +75,7 @@ public final class SqliteStore implements DeviceStore {
     dataVersion = db.number("PRAGMA data_version");
     entries = new EntryTable(db);
     entries.dropOrphans();
-    views = new ViewTable(db, key, entries);
+    views = new ViewTable(db, key, entries, new LabelIndex(db, this::labelSecret));
   }
 
   /** Many steps, such as a ping's, never touch the store. So the first use takes the lock. */
@@ -164,7 +164,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<ConversationId> labelled(String label) {
-    return new LabelIndex(db(), views, labelSecret()).find(label);
+    return views().labelled(label);
   }
 
   private byte[] labelSecret() {

@@ -33,6 +33,7 @@ final class ViewTable {
   private final SqliteConnection db;
   private final DataKey key;
   private final EntryTable entries;
+  private final LabelIndex labels;
   private final Map<ConversationId, View> cache = new Recent<>(CACHED);
 
   /** Every view's head, oldest view first, if that has been read since another process wrote. */
@@ -41,7 +42,8 @@ final class ViewTable {
   private boolean othersWrote;
   private long revisionSeen;
 
-  ViewTable(SqliteConnection db, DataKey key, EntryTable entries) {
+  ViewTable(SqliteConnection db, DataKey key, EntryTable entries, LabelIndex labels) {
+    this.labels = labels;
     this.db = db;
     this.key = key;
     this.entries = entries;
@@ -78,6 +80,10 @@ final class ViewTable {
 
   List<ConversationId> unfinished() {
     return db.all("SELECT id FROM views WHERE unfinished", ViewTable::id);
+  }
+
+  List<ConversationId> labelled(String label) {
+    return labels.find(label, this::get);
   }
 
   long headIndex(ConversationId id) {
@@ -172,7 +178,7 @@ final class ViewTable {
       putPart(id, ROSTER, view.roster().encode());
     }
     if (before == null || Labels.mayDiffer(before, view)) {
-      db.run("DELETE FROM parts WHERE id = ? AND name = 'label'", id);
+      labels.put(view);
     }
     if (heads != null) {
       heads.put(view.id(), view.head().index());

@@ -29,6 +29,7 @@ import org.chainmail.client.content.Place;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.Labels;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.Standing;
@@ -192,6 +193,31 @@ class SqliteStoreTest {
               (one, other) -> Arrays.equals(one.encode(), other.encode()), RosterLog.class)
           .isEqualTo(view);
     }
+  }
+
+  @Test
+  void aSearchReadsNoViewUnlessAnEarlierReleaseStoredIt() throws IOException {
+    ConversationId team = ConversationId.foundedBy(1, new byte[2]);
+    try (SqliteStore store = open()) {
+      store.put(titled(ward, "Ward 6"));
+      store.put(titled(ward, "Ward 7"));
+      store.put(titled(team, "Night team"));
+    }
+    try (SqliteConnection db = Schema.open(folder.resolve("device.db"))) {
+      db.run("UPDATE parts SET value = x'00' WHERE id = ? AND name = 'keyring'", ward.encode());
+      db.run("DELETE FROM parts WHERE id = ? AND name = 'label'", team.encode());
+    }
+
+    try (SqliteStore store = open()) {
+      assertThat(store.labelled(Labels.titled("Ward 7"))).containsExactly(ward);
+      assertThat(store.labelled(Labels.titled("Ward 6"))).isEmpty();
+      assertThat(store.labelled(Labels.titled("Night team"))).containsExactly(team);
+    }
+  }
+
+  private static View titled(ConversationId id, String title) {
+    Keyring.Opener ann = new Keyring.Opener(new UserId("ann"), Hash.ZERO, 0);
+    return View.empty(id).with(Keyring.of(title, new EpochKey(KEY), ann, 0));
   }
 
   @Test

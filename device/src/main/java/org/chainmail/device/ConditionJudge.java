@@ -24,6 +24,7 @@ import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.sending.ConditionCheck;
 import org.chainmail.device.sending.ConditionCheck.Verdict;
 import org.chainmail.device.sending.CopiedStore;
+import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.UnclaimedChanges;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.protocol.Control;
@@ -67,6 +68,10 @@ final class ConditionJudge implements ConditionCheck.Judge {
     return Verdict.of(Boards.fits(send.intent(), state), Refusal.NOTICES_ONLY);
   }
 
+  private void wake(Outgoing send) {
+    parts.conversations.get(send.conversation()).outboxInUse().ifPresent(Outbox::wake);
+  }
+
   /** Empty while the device cannot tell. */
   private Optional<Boolean> holds(Condition condition, Outgoing send, ConversationState state) {
     return switch (condition) {
@@ -82,7 +87,7 @@ final class ConditionJudge implements ConditionCheck.Judge {
       case Condition.NoRepeat _ -> isNoRepeat(send, state);
       case Condition.UndoesNothingSince(Place place) -> Optional.of(!undoes(send.intent(), place));
       case Condition.SparesTheRest(Place cut, List<Place> along) ->
-          parts.erasureLimits.get().isSafe(cut.part(), cut.index(), along);
+          parts.erasureLimits.get().isSafe(cut.part(), cut.index(), along, () -> wake(send));
       case Condition.NotYetPosted _ ->
           state.view().shown() < state.view().head().index()
               ? Optional.empty()

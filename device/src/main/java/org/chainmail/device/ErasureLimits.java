@@ -39,14 +39,24 @@ final class ErasureLimits {
 
   private final DeviceParts parts;
   private final Map<ConversationId, Scan> scans = new HashMap<>();
+  private long reads;
 
   ErasureLimits(DeviceParts parts) {
     this.parts = parts;
   }
 
-  /** Empty while the device cannot yet tell. Without the keys to tell, no order is safe. */
-  Optional<Boolean> isSafe(ConversationId part, long before, List<Place> along) {
-    return switch (look(part, before, along)) {
+  /**
+   * Empty while the device cannot yet tell. Without the keys to tell, no order is safe.
+   *
+   * @param again runs in the next step if it has read on, and has more to read
+   */
+  Optional<Boolean> isSafe(ConversationId part, long before, List<Place> along, Runnable again) {
+    long readsBefore = reads;
+    Finding finding = look(part, before, along);
+    if (finding instanceof Unread && reads > readsBefore) {
+      parts.steps.task(again).inNextStep();
+    }
+    return switch (finding) {
       case Limit limit -> Optional.of(limit.before == before);
       case LacksKey _ -> Optional.of(false);
       case Unread _ -> Optional.empty();
@@ -186,6 +196,7 @@ final class ErasureLimits {
       corrections.addAll(
           start < from ? 0 : corrections.size(),
           messages.stream().filter(ErasureCut::isCorrection).toList());
+      reads++;
       from = Math.min(from, start);
       next = Math.max(next, through + 1);
       return Optional.empty();

@@ -81,6 +81,17 @@ class ErasingTest {
   }
 
   @Test
+  void anOrderInALongConversationWaitsOnlyForItsReading() {
+    say(8300);
+    ward.pass(Duration.ofSeconds(1));
+
+    order(new Control.Erase(2));
+    ward.pass(Duration.ofMillis(100));
+
+    assertThat(viewOf(nurse).access().erasedBefore()).isEqualTo(2);
+  }
+
+  @Test
   void dailyOrdersDoNotPutEachOtherOff() {
     say(40);
     for (int day = 0; day < 32; day++) {

@@ -380,7 +380,7 @@ public final class ActiveConversation
 
   @Override
   public void onReceiptRenewed() {
-    device.findings().heads().rounds().announce(state.id());
+    device.findings().announce(state.id());
   }
 
   /**

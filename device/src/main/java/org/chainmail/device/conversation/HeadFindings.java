@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,6 +24,7 @@ import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.Chains;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.KeptHeads;
+import org.chainmail.device.heads.KeptProgress;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.step.Listeners;
@@ -41,13 +41,11 @@ import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.witness.Bulletin;
-import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.RosterProof;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the head exchange the chains, and acts on what it finds. */
 public final class HeadFindings implements Chains {
-  private static final String PROGRESS_NOTE = "witness-progress";
-
   private final HeadChecks heads;
   final Witnessing witnessing;
   private final DeviceStore store;
@@ -59,11 +57,8 @@ public final class HeadFindings implements Chains {
   private final CallerRequests requests;
   private final Set<ConversationId> watched = new HashSet<>();
 
-  /**
-   * The entries in all chains, as far as the exchange has been told of them. It falls short of the
-   * store's count after a crash or another process's work, and saved progress is then not used.
-   */
-  private long entriesTold;
+  /** Only for a store that outlasts this process. */
+  private @Nullable KeptProgress progress;
 
   public HeadFindings(
       DeviceStore store,
@@ -90,34 +85,31 @@ public final class HeadFindings implements Chains {
   }
 
   public void load() {
-    if (!store.isShared()) {
-      return; // It does not outlast this process.
-    }
-    entriesTold = store.entryTotal();
-    byte[] note = store.note(PROGRESS_NOTE);
-    try {
-      Progress saved = note == null ? null : Progress.parseFrom(note);
-      if (saved != null && saved.getEntries() == entriesTold) {
-        heads.rounds().restore(saved);
-      }
-    } catch (InvalidProtocolBufferException e) {
-      throw new MalformedException("the stored progress with the witness does not parse");
-    }
+    progress = store.isShared() ? heads.rounds().keepProgressIn(store) : null;
   }
 
   /** As the device closes. */
   public void save() {
-    if (store.isShared()) {
-      store.putNote(
-          PROGRESS_NOTE,
-          heads.rounds().save().toBuilder().setEntries(entriesTold).build().toByteArray());
+    if (progress != null) {
+      heads.rounds().disconnect();
+      progress.save();
     }
   }
 
   void onAdvanced(ConversationState state, long previousIndex) {
-    entriesTold += state.view().head().index() - previousIndex;
+    if (progress != null) {
+      progress.onAdvanced(state.id(), state.view().head().index() - previousIndex);
+    }
     heads.rounds().advanced(state.id(), previousIndex);
     watchIfProvisional(state);
+  }
+
+  /** For what the witness must hear of although the chain has not grown. */
+  void announce(ConversationId id) {
+    if (progress != null) {
+      progress.onAnnounced();
+    }
+    heads.rounds().announce(id);
   }
 
   /** Asks the witness until the checkpoint is confirmed. Only a member gets an answer. */
@@ -277,7 +269,7 @@ public final class HeadFindings implements Chains {
     ConversationState state = conversations.review(evidence.conversation()).state;
     if (!state.view().standing().isForked()) {
       state.freeze(evidence);
-      heads.rounds().announce(state.id()); // The other side may have no other way to learn of it.
+      announce(state.id()); // The other side may have no other way to learn of it.
     }
   }
 

@@ -194,17 +194,23 @@ final class Reconciler {
     return bookmarks;
   }
 
-  /** All that another process needs to go on from here. Call it while disconnected. */
+  int unsettledCount() {
+    return open.size() + unanswered.size();
+  }
+
+  /** All that another process needs to go on, if the reports that are on their way are lost. */
   Progress save() {
     Progress.Builder progress = Progress.newBuilder().addAllBookmarks(bookmarks);
-    open.forEach(
+    Map<ConversationId, Notice> unsettled = new HashMap<>(open);
+    unsettled.putAll(unanswered);
+    unsettled.forEach(
         (conversation, held) ->
             progress.addOpen(held.toBuilder().setConversation(Protos.bytes(conversation))));
     backlog.forEach(conversation -> progress.addBacklog(Protos.bytes(conversation)));
     return progress.build();
   }
 
-  /** No chain may have advanced since it was saved. */
+  /** Every chain that has advanced since it was saved must then be named. */
   void restore(Progress progress) {
     bookmarks = progress.getBookmarksList();
     progress

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.chain.Chain;
 import org.chainmail.device.host.Host;
@@ -38,7 +39,6 @@ import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
 import org.chainmail.wire.witness.Post;
-import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
 
 /** A device's side of the rounds with the witness: it reads each bulletin and answers it. */
@@ -171,15 +171,9 @@ public final class WitnessRounds
     connector.close("the device has ended");
   }
 
-  /** Disconnects, and gives what lets the next process be told only what has changed. */
-  public Progress save() {
-    disconnect();
-    return reconciler.save();
-  }
-
-  /** Before connecting, and only if no chain has advanced since it was saved. */
-  public void restore(Progress progress) {
-    reconciler.restore(progress);
+  /** Before connecting. It goes on from where the last process had got. */
+  public KeptProgress keepProgressIn(DeviceStore store) {
+    return new KeptProgress(store, reconciler, steps);
   }
 
   /** The device verified newer entries. Its head was this before, or -1 if it had none. */

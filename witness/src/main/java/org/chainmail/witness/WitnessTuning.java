@@ -35,6 +35,7 @@ final class WitnessTuning {
         new DBOptions()
             .setCreateIfMissing(true)
             .setAllowConcurrentMemtableWrite(false)
+            .setBytesPerSync(1 << 20) // A large sync at a file's end would hold up lodgements.
             .setMaxOpenFiles(256)
             .setKeepLogFileNum(3);
     ColumnFamilyOptions records =

@@ -26,6 +26,7 @@ final class Fork {
   private static final Duration CLASS_LIMIT = Duration.ofMinutes(45);
   private static final Duration START_OR_END_LIMIT = Duration.ofMinutes(1);
 
+  private final long startNanos = System.nanoTime();
   private final Path module;
   private final Path outputs;
   private final Process process;
@@ -73,6 +74,10 @@ final class Fork {
 
   Path module() {
     return module;
+  }
+
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   /** Throws if the JVM dies or hangs, and is then of no more use. */

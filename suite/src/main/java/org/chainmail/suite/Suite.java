@@ -32,7 +32,7 @@ public final class Suite {
   Suite(int atOnce, PrintStream out) {
     this.atOnce = atOnce;
     this.out = out;
-    forks = new Forks(Math.ceilDiv(atOnce, 2));
+    forks = new Forks(Math.ceilDiv(atOnce, 2), Forks.USED_FOR);
   }
 
   /** Runs in the root of a checkout that has been built with the profile "tested". */

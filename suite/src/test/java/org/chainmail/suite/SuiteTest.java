@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -89,6 +90,23 @@ class SuiteTest {
   }
 
   @Test
+  void aJvmIsUsedAgainOnlyWhileItIsYoung() throws Exception {
+    assertThat(secondRunInForks(Duration.ofDays(1)).failures()).hasSize(1);
+    assertThat(secondRunInForks(Duration.ZERO).isClean()).isTrue();
+  }
+
+  private Outcome secondRunInForks(Duration usedFor) throws Exception {
+    Forks forks = new Forks(1, usedFor);
+    TestClass tests = new TestClass(module, PassesOnceInAJvm.class.getName());
+    try {
+      assertThat(forks.run(tests).isClean()).isTrue();
+      return forks.run(tests);
+    } finally {
+      forks.endIdleOver(0);
+    }
+  }
+
+  @Test
   void aRunOfNothingIsNotClean() throws Exception {
     assertThat(run().isClean()).isFalse();
   }
@@ -138,6 +156,13 @@ class SuiteTest {
 
   private List<TestClass> classes(String... names) {
     return Stream.of(names).map(name -> new TestClass(module, name)).toList();
+  }
+
+  static class PassesOnceInAJvm {
+    @Test
+    void isTheFirst() {
+      assertThat(System.setProperty("ran", "yes")).isNull();
+    }
   }
 
   static class Passes {

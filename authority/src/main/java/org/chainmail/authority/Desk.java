@@ -477,7 +477,9 @@ final class Desk {
   }
 
   private Certificates.Builder certificatesOf(UserId subject) {
-    return encode(authority.directory().certificates(subject)).toBuilder()
+    List<Certificate> held = authority.directory().certificates(subject);
+    return encode(held).toBuilder()
+        .addAllUses(levels.usesOf(held))
         .addAllRevokedIds(
             authority.directory().revocations(0).stream()
                 .filter(it -> it.subject().equals(subject) && !it.isDeparture())

@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.Release;
@@ -22,6 +24,7 @@ import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.GetLevels;
 import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.authority.RaiseLevel;
+import org.chainmail.wire.authority.ServerUse;
 import org.chainmail.wire.directory.LevelSupport;
 
 /**
@@ -119,6 +122,20 @@ final class LevelDesk {
           "nothing was changed, because the devices that would be shut out now number "
               + support.devicesBelow(wanted));
     }
+  }
+
+  /** Of those that are servers'. */
+  List<ServerUse> usesOf(List<Certificate> certificates) {
+    return certificates.stream()
+        .filter(it -> ServerRole.of(it.role()).isPresent())
+        .map(
+            server ->
+                ServerUse.newBuilder()
+                    .setId(Protos.bytes(server.id()))
+                    .setCertifiedMs(authority.ledger().devices.of(server).getEnrolledMs())
+                    .setInUse(heard().stream().anyMatch(it -> it.server.equals(server)))
+                    .build())
+        .toList();
   }
 
   private synchronized List<Heard> heard() {

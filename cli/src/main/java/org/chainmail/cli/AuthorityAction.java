@@ -48,10 +48,14 @@ abstract class AuthorityAction extends Action {
     String name = certificate.claims().displayName();
     print(
         "%s%s  %s  %s  %s".formatted(verb, certificate.id(), role, certificate.subject(), name),
-        new JsonObject()
-            .put("certificate", certificate.id())
-            .put("role", role)
-            .put("subject", certificate.subject())
-            .put("name", name));
+        json(certificate));
+  }
+
+  static JsonObject json(Certificate certificate) {
+    return new JsonObject()
+        .put("certificate", certificate.id())
+        .put("role", certificate.role().name().toLowerCase(Locale.ROOT))
+        .put("subject", certificate.subject())
+        .put("name", certificate.claims().displayName());
   }
 }

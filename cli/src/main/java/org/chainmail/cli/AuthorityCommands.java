@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.chainmail.authority.Authority;
-import org.chainmail.authority.AuthorityMain;
 import org.chainmail.client.AccountKey;
 import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
@@ -14,7 +12,6 @@ import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.RootKey;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.QueuedLog;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Scope;
 import org.chainmail.wire.identity.Identity;
@@ -29,7 +26,7 @@ import picocli.CommandLine.Parameters;
     description = "Run the hospital's identity key: invite staff, certify servers, revoke.",
     subcommands = {
       AuthorityCommands.Create.class,
-      AuthorityCommands.Run.class,
+      ServeCommands.RunAuthority.class,
       AuthorityCommands.Certify.class,
       InviteCommand.class,
       SyncCommand.class,
@@ -135,19 +132,6 @@ final class AuthorityCommands {
     @Override
     Authority open(Path keyFile) throws IOException {
       return Authority.open(folder, keyFile, AccountKey.ofThisAccount());
-    }
-  }
-
-  @Command(name = "run", description = "Run the authority, or one of its hosts, in the foreground.")
-  static final class Run implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "An authority.toml.")
-    Path file;
-
-    @Override
-    public Integer call() throws IOException, InterruptedException {
-      QueuedLog.install();
-      AuthorityMain.run(file, AccountKey.ofThisAccount());
-      return Exit.DONE;
     }
   }
 

@@ -25,9 +25,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "cluster",
-    description = "Watch, grow, repair and back up a cluster.",
+    description = "Install, watch, grow, repair and back up a cluster.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      InstallCommands.Apply.class,
+      InstallCommands.Generate.class,
       ClusterCommands.Show.class,
       TrafficCommands.Slowest.class,
       TrafficCommands.Busiest.class,

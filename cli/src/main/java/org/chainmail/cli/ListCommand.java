@@ -1,8 +1,10 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.chainmail.authority.lists.StaffPlan;
 import org.chainmail.authority.staff.Logins;
@@ -12,20 +14,25 @@ import org.chainmail.connectors.text.TextTable;
 import org.chainmail.connectors.text.Wording;
 import org.chainmail.frames.Folding;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DeviceRecord;
+import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.ServerUse;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "list", description = "List the staff, their devices or their open invitations.")
+@Command(
+    name = "list",
+    description = "List the staff, their devices, their open invitations, or the servers.")
 final class ListCommand extends AuthorityAction {
   @Parameters(
       arity = "0..1",
@@ -40,8 +47,25 @@ final class ListCommand extends AuthorityAction {
   @Option(names = "--invitations", description = "Every invitation that could still be used.")
   boolean invitations;
 
+  @Option(names = "--servers", description = "Every node's and witness's unrevoked certificates.")
+  boolean servers;
+
   @Override
   int run(AuthorityClient authority) throws IOException {
+    if (servers) {
+      if (devices || invitations || name != null) {
+        throw misuse("--servers goes alone");
+      }
+      for (String server :
+          authority.levels(false).levels().getServersList().stream()
+              .map(Levels.Server::getName)
+              .distinct()
+              .toList()) {
+        UserId subject = new UserId(server);
+        showServers(subject, authority.certificates(subject), authority);
+      }
+      return Exit.DONE;
+    }
     if (devices && invitations) {
       throw misuse("give --devices or --invitations, not both");
     }
@@ -86,12 +110,40 @@ final class ListCommand extends AuthorityAction {
       person.ifPresent(this::showInvitations);
     } else {
       person.ifPresent(this::showDevices);
-      held.stream().filter(it -> it.role() != Role.DEVICE).forEach(it -> show("", it));
+      held.stream().filter(it -> it.role() == Role.OPERATOR).forEach(it -> show("", it));
+      showServers(login, held, authority);
       if (person.isPresent() && held.isEmpty()) {
         tell(login + " has no unrevoked certificate.");
       }
     }
     return person.isPresent() || !held.isEmpty();
+  }
+
+  private void showServers(UserId subject, List<Certificate> held, AuthorityClient authority)
+      throws IOException {
+    List<Certificate> ofServers =
+        held.stream().filter(it -> ServerRole.of(it.role()).isPresent()).toList();
+    if (ofServers.isEmpty()) {
+      return;
+    }
+    Map<Hash, ServerUse> uses =
+        Maps.uniqueIndex(authority.serverUses(subject), it -> Protos.hash(it.getId()));
+    for (Certificate server : ofServers) {
+      ServerUse use = uses.get(server.id());
+      if (use == null) {
+        show("", server);
+        continue;
+      }
+      long certified = use.getCertifiedMs();
+      print(
+          "%s  %s  certified %s  %s"
+              .formatted(
+                  server.id(),
+                  Wording.name(server.role()) + "  " + subject,
+                  certified == 0 ? "at an unknown time" : Wording.time(certified),
+                  use.getInUse() ? "in use" : "not connected"),
+          json(server).put("certified", Wording.instant(certified)).put("in_use", use.getInUse()));
+    }
   }
 
   private void showAll(List<PersonRecord> people) {

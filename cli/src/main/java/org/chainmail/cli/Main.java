@@ -86,6 +86,7 @@ public final class Main {
           SpareKeyCommands.Recover.class,
           PassphraseCommand.class,
           ClusterCommands.class,
+          JoinCommand.class,
           AuthorityCommands.class,
           ScimCommand.class,
           PageCommands.class,

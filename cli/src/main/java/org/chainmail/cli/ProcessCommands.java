@@ -169,7 +169,7 @@ final class ProcessCommands {
       description = {
         "Lay out a test cluster's folder, and start nothing.",
         "Copy it to each host, run 'up --host HOST' there, then 'cluster init' once. Every copy"
-            + " holds every key, so real clusters follow docs/operations.md instead."
+            + " holds every key, so real clusters follow docs/install.md instead."
       })
   static final class Create extends Action {
     private static final int FIRST_PORT = 7400;

@@ -46,6 +46,13 @@ class ServersTourIT {
     change();
     restore();
     tour.leaveTo(OperatorsIT.class, "cluster restart --three-authorities");
+    tour.leaveTo(
+        InstallIT.class,
+        "cluster generate --config cluster.toml",
+        "cluster apply --new --accept-risks --wait 0 --rejoin a2 --safe vault",
+        "join TOKEN --dir n1 --no-start",
+        "node node.toml --check",
+        "witness witness.toml --check");
 
     assertThat(tour.leftOut()).as("run by nothing").isEmpty();
   }

@@ -43,6 +43,7 @@ class StaffTourIT {
         "scim --port 0 --tokens F --tls-certificate F --tls-key F --operator F --at H:1",
         "seat --groups P --state F --home F --operator F --at H:1");
     tour.leaveTo(SeatingIT.class, "seat --csv F --state F --once --empty-ward above --home F");
+    tour.leaveTo(InstallIT.class, "authority list --servers --config F", "authority run F --check");
 
     assertThat(tour.leftOut()).as("run by nothing").isEmpty();
   }

@@ -42,7 +42,7 @@ final class Tour implements AutoCloseable {
     static Part of(String command) {
       return switch (command) {
         case "authority", "page", "scim", "seat" -> STAFF;
-        case "up", "down", "cluster", "node", "witness" -> SERVERS;
+        case "up", "down", "cluster", "join", "node", "witness" -> SERVERS;
         case "bench", "bench-worker", "bench-probe", "chaos", "sim", "demo" -> TOOLS;
         default -> CHAT;
       };

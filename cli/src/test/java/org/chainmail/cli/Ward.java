@@ -195,7 +195,7 @@ final class Ward implements AutoCloseable {
     }
   }
 
-  private static String[] with(String[] words, String... more) {
+  static String[] with(String[] words, String... more) {
     return Stream.concat(Stream.of(words), Stream.of(more)).toArray(String[]::new);
   }
 }

@@ -49,6 +49,8 @@ public enum Purpose {
   SUCCESSION,
   LEGACY,
   ARCHIVE,
+  JOIN_OFFER,
+  JOIN_GRANT,
   KEPT_WORD,
   LODGED_POSITIONS;
 

@@ -49,7 +49,7 @@ public record HostList(String self, Map<String, HostAndPort> addresses) {
     return addresses.keySet().stream().sorted().toList();
   }
 
-  int ownPort() {
+  public int ownPort() {
     return Objects.requireNonNull(addresses.get(self)).getPort();
   }
 }

@@ -12,14 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.chainmail.authority.AuthorityConfig;
-import org.chainmail.authority.group.HostList;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Server.Kind;
-import org.chainmail.relay.NodeConfig;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.transport.PublicTls;
-import org.chainmail.witness.WitnessConfig;
 
 /** Makes one server's settings from a {@link ClusterFile}. */
 public final class ServerSettings {
@@ -143,19 +139,12 @@ public final class ServerSettings {
   private static void tryOut(Host host, Map<String, Object> values) throws IOException {
     String toml = Folders.ofService(host.kind()).around(host.kind(), toToml(withoutFiles(values)));
     Settings settings = Settings.madeFrom(host.settings(), toml);
-    switch (host.kind()) {
-      case NODE -> NodeConfig.of(settings);
-      case WITNESS -> WitnessConfig.from(settings);
-      case AUTHORITY -> {
-        HostList.of(AuthorityConfig.withNoOthers(settings));
-        try {
-          AuthorityConfig.of(settings);
-        } catch (Settings.Mistake e) {
-          throw e;
-        } catch (IOException _) {
-          // The paging gateway's secret is on the host, which tries it as it joins.
-        }
-      }
+    try {
+      ServerCheck.parse(host.kind(), settings);
+    } catch (Settings.Mistake e) {
+      throw e;
+    } catch (IOException _) {
+      // The paging gateway's secret is on the host, which tries it as it joins.
     }
   }
 

@@ -2,13 +2,10 @@ package org.chainmail.frames.directory;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
-import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.chainmail.frames.Addresses;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Decoder;
@@ -84,16 +81,14 @@ public record Invitation(Terms terms, Hash secret) {
       throw new MalformedException("that is not an invitation: one starts with " + PREFIX);
     }
     return Decoder.whole(
-        checked(compact.substring(PREFIX.length())),
+        PastedText.bytesIn(compact.substring(PREFIX.length()), "invitation"),
         "invitation",
         in -> new Invitation(Terms.read(in), in.hash()));
   }
 
   /** Whoever holds this text can enrol as the user. */
   public String toText() {
-    byte[] bytes = encode();
-    byte[] whole = new Encoder().raw(bytes).u32(checksum(bytes)).toBytes();
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(whole);
+    return PREFIX + PastedText.of(encode());
   }
 
   /** As good as the whole text, to a device that knows the authority. It fits a short link. */
@@ -138,33 +133,5 @@ public record Invitation(Terms terms, Hash secret) {
 
   private byte[] encode() {
     return terms.write(new Encoder()).hash(secret).toBytes();
-  }
-
-  private static byte[] checked(String base64) {
-    byte[] whole;
-    try {
-      whole = Base64.getUrlDecoder().decode(base64);
-    } catch (IllegalArgumentException e) {
-      throw miscopied();
-    }
-    int length = whole.length - Integer.BYTES;
-    if (length < 0) {
-      throw miscopied();
-    }
-    byte[] bytes = Arrays.copyOf(whole, length);
-    if (ByteBuffer.wrap(whole).getInt(length) != checksum(bytes)) {
-      throw miscopied();
-    }
-    return bytes;
-  }
-
-  private static MalformedException miscopied() {
-    return new MalformedException("the invitation is cut off or mistyped: copy all of it again");
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 }

@@ -4,10 +4,11 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.KeyPair;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.ConfirmAdmin;
 import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.GetLevels;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.ListRoles;
@@ -57,6 +59,7 @@ import org.chainmail.wire.authority.Provided;
 import org.chainmail.wire.authority.RaiseLevel;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.authority.ServerUse;
 import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.authority.Suspend;
 import org.chainmail.wire.authority.Timetable;
@@ -259,6 +262,13 @@ public final class AuthorityClient implements AutoCloseable {
     return certificates(AuthorityRequest.newBuilder().setCertificatesOf(subject.name()));
   }
 
+  /** For each of those that is a server's. Release 0.6.0 gives none. */
+  public List<ServerUse> serverUses(UserId subject) throws IOException {
+    return ask(AuthorityRequest.newBuilder().setCertificatesOf(subject.name()))
+        .getCertificates()
+        .getUsesList();
+  }
+
   /** Of every certificate that the directory has listed for a user or node, revoked or not. */
   public List<Hash> certificateIds(UserId subject) throws IOException {
     Certificates held =
@@ -380,13 +390,24 @@ public final class AuthorityClient implements AutoCloseable {
 
   private TlsCredentials certifyTls(Certificate certificate) throws IOException {
     KeyPair keys = TlsKeys.generate();
+    return new TlsCredentials(keys.getPrivate(), certifyTls(certificate, keys.getPublic()));
+  }
+
+  /** For a server that the directory lists. */
+  public X509Certificate certifyTls(Certificate server, PublicKey key) throws IOException {
     CertifyTls.Builder certify =
         CertifyTls.newBuilder()
-            .setCertificate(Protos.bytes(certificate.encode()))
-            .setPublicKey(Protos.bytes(keys.getPublic().getEncoded()));
-    ByteString issued =
-        ask(AuthorityRequest.newBuilder().setCertifyTls(certify)).getTlsCertificate();
-    return new TlsCredentials(keys.getPrivate(), TlsKeys.certificate(issued.toByteArray()));
+            .setCertificate(Protos.bytes(server.encode()))
+            .setPublicKey(Protos.bytes(key.getEncoded()));
+    return TlsKeys.certificate(
+        ask(AuthorityRequest.newBuilder().setCertifyTls(certify))
+            .getTlsCertificate()
+            .toByteArray());
+  }
+
+  /** Where the authority sends new devices. */
+  public Enrolled directions() throws IOException {
+    return ask(AuthorityRequest.newBuilder().setDirections(true)).getEnrolled();
   }
 
   private List<Certificate> certificates(AuthorityRequest.Builder request) throws IOException {

@@ -6,6 +6,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,6 +76,12 @@ public final class Revocations {
   private final Map<Hash, Revocation> byCertificate = new HashMap<>();
   private final Multimap<UserId, Revocation> byUser =
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
+
+  private record DueIn(Access access, List<Revocation> departures) {}
+
+  /** A send asks many times, and each answer is a pass over the members. */
+  private @Nullable DueIn lastDue;
+
   private final Multimap<UserId, Revocation> departures =
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
   private final Map<UserId, Long> supersededBelow = new HashMap<>(0);
@@ -196,6 +203,7 @@ public final class Revocations {
       byCertificate.clear();
       byUser.clear();
       departures.clear();
+      lastDue = null;
       supersededBelow.clear();
       successions.clear();
       int known = learned.size();
@@ -333,6 +341,7 @@ public final class Revocations {
    * an earlier one may be handed back after a restore, when they have returned. Archived ones are
    * fetched for next time.
    */
+  @SuppressWarnings("ReferenceEquality") // Messages leave the access object as it is.
   public List<Revocation> departuresIn(Access access) {
     var _ =
         hasWhole(
@@ -341,17 +350,24 @@ public final class Revocations {
                     .members()
                     .keySet()
                     .forEach(user -> archived.addLacking(user, true, lacking)));
-    return departures.isEmpty()
-        ? List.of()
-        : access.members().keySet().stream()
-            .flatMap(
-                user ->
-                    departures.get(user).stream()
-                        .max(Comparator.comparingLong(Revocation::serial))
-                        .stream())
-            .filter(access::awaitsDeparture)
-            .limit(Limits.CARRIED_REVOCATIONS)
-            .toList();
+    if (departures.isEmpty()) {
+      return List.of();
+    }
+    if (lastDue == null || lastDue.access != access) {
+      lastDue = new DueIn(access, awaitedIn(access));
+    }
+    return lastDue.departures;
+  }
+
+  private List<Revocation> awaitedIn(Access access) {
+    return access.members().keySet().stream()
+        .filter(departures::containsKey)
+        .map(
+            user ->
+                Collections.max(departures.get(user), Comparator.comparingLong(Revocation::serial)))
+        .filter(access::awaitsDeparture)
+        .limit(Limits.CARRIED_REVOCATIONS)
+        .toList();
   }
 
   /** Not counting departures. */
@@ -597,6 +613,7 @@ public final class Revocations {
     if (byCertificate.put(revocation.certificate(), revocation) == null
         || own.stream().noneMatch(it -> it.certificate().equals(revocation.certificate()))) {
       own.add(revocation);
+      lastDue = null;
       if (Succession.isItem(revocation)) {
         successions.add(revocation);
       }

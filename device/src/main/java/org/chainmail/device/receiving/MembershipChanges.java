@@ -1,8 +1,10 @@
 package org.chainmail.device.receiving;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.MembershipChange.Cause;
 import org.chainmail.client.crypto.EpochKey;
@@ -62,24 +64,26 @@ public final class MembershipChanges {
                     removed,
                     added,
                     control instanceof Control.Members change ? change.present() : List.of(),
-                    removed.stream().filter(user -> wasOut(user, head.index(), steps)).toList(),
+                    alreadyOut(removed, head.index(), steps),
                     removed.stream().filter(user -> wasAdmin(user, head.index(), steps)).toList(),
                     cause,
                     detailOf(control, keys).orElse("")));
   }
 
   /** Two admins may race to remove one person, and both entries land. */
-  private static boolean wasOut(UserId user, long index, List<RosterStep> steps) {
-    for (int i = steps.size() - 1; i >= 0; i--) {
+  private static List<UserId> alreadyOut(List<UserId> removed, long index, List<RosterStep> steps) {
+    Set<UserId> undecided = new HashSet<>(removed);
+    Set<UserId> out = new HashSet<>();
+    for (int i = steps.size() - 1; i >= 0 && !undecided.isEmpty(); i--) {
       RosterStep step = steps.get(i);
-      if (step.index() == index && step.deposed().contains(user)) {
-        return false;
-      }
-      if (step.index() < index && step.names(user)) {
-        return !Seats.usersAddedBy(step.control()).contains(user);
+      if (step.index() == index) {
+        step.deposed().forEach(undecided::remove);
+      } else if (step.index() < index && step.control() instanceof Control.Members change) {
+        change.added().forEach(seat -> undecided.remove(seat.user()));
+        change.removed().stream().filter(undecided::remove).forEach(out::add);
       }
     }
-    return false;
+    return removed.stream().filter(out::contains).toList();
   }
 
   /** By their last seat, or by a change that only an admin can make. A founding is no step. */

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -65,6 +68,31 @@ class RevocationsTest {
       known.learn(
           from, theirs.stream().skip(from).limit(1).toList(), head(theirs, atMillis, authority));
     } while (known.wantsMoreAfter(from));
+  }
+
+  @Test
+  void aDepartureIsDueAsSoonAsItIsKnownThoughTheWardIsUnchanged() {
+    UserId ann = new UserId("ann");
+    UserId ben = new UserId("ben");
+    Access none = ChainState.empty(new ConversationId(0, Hash.ZERO)).access();
+    Access.Member plain = new Access.Member(false, 0);
+    Access ward =
+        new Access(
+            none.members().plus(ann, plain).plus(ben, plain),
+            0,
+            none.openEpochs(),
+            none.revoked(),
+            0,
+            none.rosterHashes(),
+            none.charter());
+    List<Revocation> left =
+        List.of(Revocation.departure(ann, 1, authority), Revocation.departure(ben, 2, authority));
+
+    serve(left.subList(0, 1), 0);
+    assertThat(known.departuresIn(ward)).extracting(Revocation::subject).containsExactly(ann);
+    serve(left, 1);
+    assertThat(known.departuresIn(ward)).extracting(Revocation::subject).containsExactly(ann, ben);
+    assertThat(known.departuresIn(none)).isEmpty();
   }
 
   @ParameterizedTest

@@ -82,6 +82,15 @@ final class Cells {
     return pages[(int) (cell >>> OFFSET_BITS)];
   }
 
+  /** One byte of a cell, or 0 if the number is no cell's. */
+  byte peek(long cell, int offset) {
+    ByteBuffer[] all = pages;
+    int number = (int) (cell >>> OFFSET_BITS);
+    ByteBuffer page = number < all.length ? all[number] : null;
+    int at = offsetOf(cell) + offset;
+    return page != null && at < page.limit() ? page.get(at) : 0;
+  }
+
   static int offsetOf(long cell) {
     return (int) (cell & (PAGE_BYTES - 1));
   }

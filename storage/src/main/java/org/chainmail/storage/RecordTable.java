@@ -44,7 +44,7 @@ public final class RecordTable {
 
   /** An open-addressed index. Each word is a tag from the key above a cell's number, or 0. */
   private static final class Part {
-    ByteBuffer index = ByteBuffer.allocate(2 * Long.BYTES);
+    volatile ByteBuffer index = ByteBuffer.allocate(2 * Long.BYTES);
 
     /** That holds the index, or 0 while it is small. */
     long cell;
@@ -170,23 +170,28 @@ public final class RecordTable {
     }
   }
 
-  /** Brings some records into the processor's cache, all at once. For the writer. */
+  /**
+   * Brings some records into the processor's cache, all at once. It takes no locks, which would
+   * make each load wait for the last, and so must be ready for any word in an index.
+   */
   public void prefetch(List<Hash> keys) {
     long[] words = new long[keys.size()];
     for (int i = 0; i < words.length; i++) {
-      Part part = partOf(keys.get(i));
-      words[i] = part.word((int) tagOf(keys.get(i)) & (part.places() - 1));
+      ByteBuffer index = partOf(keys.get(i)).index;
+      int place = (int) tagOf(keys.get(i)) & (index.capacity() / Long.BYTES - 1);
+      words[i] = index.getLong(place * Long.BYTES);
     }
     fetch(words);
   }
 
   /** No load here waits for another, so their waits for memory overlap. */
   private void fetch(long[] words) {
+    int sum = 0;
     for (long word : words) {
-      if (word != 0) {
-        fetched += intAt(word & CELL, 0) + intAt(word & CELL, 64) + intAt(word & CELL, 124);
-      }
+      sum +=
+          cells.peek(word & CELL, 0) + cells.peek(word & CELL, 64) + cells.peek(word & CELL, 124);
     }
+    fetched = sum;
   }
 
   /** Nothing more may be put. */

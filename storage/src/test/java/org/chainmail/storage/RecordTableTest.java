@@ -54,6 +54,19 @@ class RecordTableTest {
     assertThat(budget.get()).isEqualTo(heapBytes);
   }
 
+  /** A reader that prefetches may find anything in an index that has just been outgrown. */
+  @Test
+  void anyNumberMayBePeekedAt(@TempDir Path folder) {
+    Cells cells = new Cells(new DiskFolder(folder), new AtomicLong(1 << 20));
+    long cell = cells.take(20_000);
+    cells.pageOf(cell).put(Cells.offsetOf(cell) + 64, (byte) 7);
+
+    assertThat(cells.peek(cell, 64)).isEqualTo((byte) 7);
+    for (long none : new long[] {0, cell + 19_999, 3 * cell, (1L << Cells.NUMBER_BITS) - 1}) {
+      assertThat(cells.peek(none, 64)).isZero();
+    }
+  }
+
   @Test
   void noReaderSeesATornRecordOrOneOlderThanTheLastWrite(@TempDir Path folder) {
     RecordTable table = new RecordTable(new DiskFolder(folder), new AtomicLong(1 << 30));

@@ -1,13 +1,23 @@
 package org.chainmail.relay.shard;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.Landed;
+import org.chainmail.relay.store.Saved;
 
 /**
  * Who is owed a conversation's pushes. Most recipients are in a few large conversations, whose
@@ -15,9 +25,14 @@ import org.chainmail.protocol.UserId;
  */
 final class Audiences {
   private static final int FEWEST_MEMBERS = 13;
+
+  /** About what the access of so many takes. */
+  private static final int FEWEST_BYTES = 400;
+
   private static final int MOST_KEPT = 4096;
 
-  private record Audience(Access access, int usersKnown, List<Whereabouts.User> users) {}
+  /** The source is the access that they were found in, decoded or not. */
+  private record Audience(Object source, int usersKnown, int[] users) {}
 
   private final Whereabouts whereabouts;
   private final Map<ConversationId, Audience> kept = new HashMap<>();
@@ -26,26 +41,68 @@ final class Audiences {
     this.whereabouts = whereabouts;
   }
 
-  /** The members, and those whom the last entry removed. */
+  /** For each run, the members and those whom its last entry removed. */
   @SuppressWarnings("ReferenceEquality") // A message leaves the very same object in the state.
-  List<Whereabouts.User> of(ChainState state, List<UserId> removed) {
-    Access access = state.access();
-    Iterable<UserId> members = access.members().keySet();
-    if (!removed.isEmpty()) {
-      return whereabouts.find(
-          Iterables.concat(members, Iterables.filter(removed, user -> !access.isMember(user))));
+  List<int[]> ofLanded(List<Landed> landed) {
+    List<List<UserId>> names = new ArrayList<>(landed.size());
+    for (Landed run : landed) {
+      Set<UserId> members = run.state().access().members().keySet();
+      if (!run.removed().isEmpty()) {
+        names.add(List.copyOf(Sets.union(members, ImmutableSet.copyOf(run.removed()))));
+      } else {
+        names.add(members.size() < FEWEST_MEMBERS ? new ArrayList<>(members) : List.of());
+      }
     }
-    if (access.members().size() < FEWEST_MEMBERS) {
-      return whereabouts.find(members);
+    List<int[]> found = whereabouts.findAll(names);
+    for (int i = 0; i < names.size(); i++) {
+      if (names.get(i).isEmpty()) {
+        ChainState state = landed.get(i).state();
+        Access access = state.access();
+        found.set(
+            i, recall(state.conversation(), access, it -> it == access, access.members()::keySet));
+      }
     }
+    return found;
+  }
+
+  /** The members for each run that a follower has copied, with no state decoded. */
+  List<int[]> ofCopied(List<Saved> copied, ChainStore store) {
+    List<ByteBuffer> accesses = new ArrayList<>(copied.size());
+    List<List<UserId>> names = new ArrayList<>(copied.size());
+    for (Saved run : copied) {
+      ByteBuffer access = store.accessOf(run.conversation());
+      accesses.add(access);
+      names.add(access.remaining() < FEWEST_BYTES ? membersIn(access) : List.of());
+    }
+    List<int[]> found = whereabouts.findAll(names);
+    for (int i = 0; i < names.size(); i++) {
+      if (names.get(i).isEmpty()) {
+        ByteBuffer access = accesses.get(i);
+        found.set(
+            i,
+            recall(copied.get(i).conversation(), access, access::equals, () -> membersIn(access)));
+      }
+    }
+    return found;
+  }
+
+  private static List<UserId> membersIn(ByteBuffer access) {
+    return Access.membersOf(access.duplicate());
+  }
+
+  private int[] recall(
+      ConversationId conversation,
+      Object source,
+      Predicate<Object> isSame,
+      Supplier<Collection<UserId>> members) {
     int usersKnown = whereabouts.count();
-    Audience audience = kept.get(state.conversation());
-    if (audience == null || audience.access != access || audience.usersKnown != usersKnown) {
+    Audience audience = kept.get(conversation);
+    if (audience == null || !isSame.test(audience.source) || audience.usersKnown != usersKnown) {
       if (kept.size() >= MOST_KEPT) {
         kept.clear();
       }
-      audience = new Audience(access, usersKnown, whereabouts.find(members));
-      kept.put(state.conversation(), audience);
+      audience = new Audience(source, usersKnown, whereabouts.find(members.get()));
+      kept.put(conversation, audience);
     }
     return audience.users;
   }

@@ -1,8 +1,6 @@
 package org.chainmail.relay.shard;
 
 import java.time.Duration;
-import java.util.List;
-import org.chainmail.protocol.UserId;
 
 /**
  * Reads the heads of each online user once, while all is calm, so that {@link Trails} knows their
@@ -30,11 +28,13 @@ final class DigestLearner {
 
   void step(HeadList heads, long nowNanos) {
     next = next < whereabouts.count() ? next : 0;
-    List<Whereabouts.User> users = whereabouts.numbered(next, USERS_A_STEP);
-    for (int i = 0, read = 0; i < users.size() && read < HEADS_A_STEP; i++, next++) {
-      Whereabouts.User user = users.get(i);
-      if (user.connections.length > 0 && trails.isDueToLearn(user, nowNanos)) {
-        read += HEADS_A_SCAN + heads.learn(new UserId(user.name));
+    for (int seen = 0, read = 0; seen < USERS_A_STEP && read < HEADS_A_STEP; seen++, next++) {
+      next = trails.nextUnknown(next);
+      if (next >= whereabouts.count()) {
+        return;
+      }
+      if (whereabouts.connectionsOf(next).length > 0 && trails.isDueToLearn(next, nowNanos)) {
+        read += HEADS_A_SCAN + heads.learn(whereabouts.nameOf(next));
       }
     }
   }

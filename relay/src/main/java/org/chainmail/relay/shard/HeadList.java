@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -124,6 +125,7 @@ final class HeadList {
     if (memberships.size() > most) {
       page.setNext(Protos.bytes(memberships.removeLast().conversation().founding()));
     }
+    store.prefetch(Lists.transform(memberships, ChainStore.Membership::conversation));
     List<Row> rows = new ArrayList<>(memberships.size());
     for (ChainStore.Membership membership : memberships) {
       ChainSummary summary = store.summary(membership.conversation());

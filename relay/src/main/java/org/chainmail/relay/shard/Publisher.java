@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +85,7 @@ final class Publisher {
   synchronized void publish(long position, Transaction.Outcome outcome, ChainStore store) {
     this.position = position;
     List<Landed> landed = outcome.landed();
-    List<List<Whereabouts.User>> recipients = recent.recipientsOf(landed);
+    List<int[]> recipients = recent.recipientsOf(landed);
     boolean leads = !followers.all().isEmpty();
     // A leader forgets its verdicts as it is deposed, and then has only the store to push from.
     List<ByteString> frames =
@@ -99,7 +100,7 @@ final class Publisher {
   }
 
   /** Gives the frames. */
-  private List<ByteString> push(List<Landed> landed, List<List<Whereabouts.User>> recipients) {
+  private List<ByteString> push(List<Landed> landed, List<int[]> recipients) {
     List<Receipt> receipts =
         Receipts.sign(Lists.transform(landed, Landed::state), services.signer());
     Dispatch dispatch = new Dispatch(whereabouts);
@@ -208,7 +209,7 @@ final class Publisher {
     int[] gateways =
         stretch.due().stream().mapToInt(it -> whereabouts.numberOf(it.gateway)).toArray();
     List<Change> wanted = new ArrayList<>();
-    List<List<Whereabouts.User>> recipients = new ArrayList<>();
+    List<int[]> recipients = new ArrayList<>();
     long next = stretch.from();
     long bytes = 0;
     for (Change change : recent.stream().slice(stretch.from(), stretch.to())) {
@@ -217,8 +218,8 @@ final class Publisher {
       }
       next++;
       // Not the change's own list, which lacks those who first came online after it.
-      List<Whereabouts.User> users = recent.recipientsNow(change, store);
-      if (Iterables.any(users, user -> user.isOnAny(gateways))) {
+      int[] users = recent.recipientsNow(change, store);
+      if (Arrays.stream(users).anyMatch(user -> whereabouts.isOnAny(user, gateways))) {
         wanted.add(change);
         recipients.add(users);
         bytes += change.pushBytes();

@@ -1,12 +1,14 @@
 package org.chainmail.relay.shard;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
@@ -23,7 +25,7 @@ final class Recent {
 
   private static final int MOST_LEGACY_CHANGES = 65_536;
 
-  private record Addressed(Saved saved, List<Whereabouts.User> recipients) {}
+  private record Addressed(Saved saved, int[] recipients) {}
 
   private final Scheduler scheduler;
   private final Whereabouts whereabouts;
@@ -67,17 +69,15 @@ final class Recent {
   }
 
   /** For the thread that applies. */
-  List<List<Whereabouts.User>> recipientsOf(List<Landed> landed) {
-    List<List<Whereabouts.User>> recipients = new ArrayList<>(landed.size());
-    landed.forEach(each -> recipients.add(audiences.of(each.state(), each.removed())));
-    return recipients;
+  List<int[]> recipientsOf(List<Landed> landed) {
+    return audiences.ofLanded(landed);
   }
 
   /** A member who has been removed since is left out, and is owed the removal. */
-  List<Whereabouts.User> recipientsNow(Change change, ChainStore store) {
-    List<UserId> members = store.membersOf(change.conversation);
-    return whereabouts.find(
-        Iterables.concat(members, Iterables.filter(change.removed, it -> !members.contains(it))));
+  int[] recipientsNow(Change change, ChainStore store) {
+    Set<UserId> owed = new LinkedHashSet<>(Access.membersOf(store.accessOf(change.conversation)));
+    owed.addAll(change.removed);
+    return whereabouts.find(owed);
   }
 
   /**
@@ -89,16 +89,17 @@ final class Recent {
   void add(
       long position,
       Transaction.Outcome outcome,
-      List<List<Whereabouts.User>> recipients,
+      List<int[]> recipients,
       List<ByteString> pushed,
       ChainStore store) {
     List<Addressed> all = new ArrayList<>(recipients.size() + outcome.copied().size());
     for (int i = 0; i < recipients.size(); i++) {
       all.add(new Addressed(outcome.landed().get(i).saved(), recipients.get(i)));
     }
-    for (Saved copied : outcome.copied()) {
-      // Whoever joined or left later in the same command is among the unsettled.
-      all.add(new Addressed(copied, whereabouts.find(store.membersOf(copied.conversation()))));
+    // Whoever joined or left later in the same command is among the unsettled.
+    List<int[]> members = audiences.ofCopied(outcome.copied(), store);
+    for (int i = 0; i < members.size(); i++) {
+      all.add(new Addressed(outcome.copied().get(i), members.get(i)));
     }
     if (!recipients.isEmpty() && !outcome.copied().isEmpty()) {
       all.sort(Comparator.comparingLong(each -> each.saved.first()));
@@ -107,7 +108,7 @@ final class Recent {
     long now = scheduler.nanoTime();
     List<Change> changes = new ArrayList<>(all.size());
     for (Addressed each : all) {
-      changes.add(new Change(number++, position, now, each.saved, each.recipients.size()));
+      changes.add(new Change(number++, position, now, each.saved, each.recipients.length));
     }
     if (!outcome.erased().isEmpty()) {
       frames.forgetBefore(number);

@@ -2,11 +2,13 @@ package org.chainmail.relay.shard;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -76,7 +78,9 @@ final class Sequencer {
   /** What queued work is taken to weigh besides its frame, which bounds the queue's length. */
   private static final long OVERHEAD_BYTES = 2048;
 
-  private record Work(long bytes, long queuedNanos, Runnable run) {}
+  private static final int MOST_PREFETCHED = 256;
+
+  private record Work(long bytes, long queuedNanos, @Nullable Append frame, Runnable run) {}
 
   private final IntSupplier shards;
   private final ChainStore store;
@@ -173,7 +177,10 @@ final class Sequencer {
       Predicate<ProposedRun> check,
       Consumer<RelayFrame> answer,
       Consumer<Header> onRepeat) {
-    enqueue(frame.getSerializedSize(), () -> route(ProposedRun.of(frame, check, answer), onRepeat));
+    enqueue(
+        frame.getSerializedSize(),
+        frame,
+        () -> route(ProposedRun.of(frame, check, answer), onRepeat));
   }
 
   /**
@@ -184,6 +191,7 @@ final class Sequencer {
     CompletableFuture<CompletableFuture<Void>> batched = new CompletableFuture<>();
     enqueue(
         operations.stream().mapToLong(Operation::getSerializedSize).sum(),
+        null,
         () -> {
           operations.forEach(batch::add);
           batched.complete(batch.await());
@@ -199,6 +207,7 @@ final class Sequencer {
     ConversationId conversation = Protos.conversation(drafts.getConversation());
     enqueue(
         drafts.getSerializedSize(),
+        null,
         () -> {
           if (!pending.containsKey(conversation)
               && !replica.mayHaveLostData()
@@ -214,7 +223,7 @@ final class Sequencer {
   /** Runs a short task once all that is queued now has been judged, unless the queue is full. */
   void afterTaking(Runnable task) {
     if (!isOverloaded()) {
-      add(0, task);
+      add(0, null, task);
     }
   }
 
@@ -248,21 +257,21 @@ final class Sequencer {
     chores.add(() -> conversations.forEach(this::closeChain));
   }
 
-  private void enqueue(long bytes, Runnable run) {
+  private void enqueue(long bytes, @Nullable Append frame, Runnable run) {
     if (isOverloaded()) {
       throw new RequestRefused(Failures.forNow(Failure.Reason.BUSY, "the shard is overloaded"));
     }
-    add(bytes, run);
+    add(bytes, frame, run);
   }
 
   private boolean isOverloaded() {
     return queuedBytes.get() > QUEUED_BYTES;
   }
 
-  private void add(long bytes, Runnable run) {
+  private void add(long bytes, @Nullable Append frame, Runnable run) {
     long weight = bytes + OVERHEAD_BYTES;
     queuedBytes.addAndGet(weight);
-    queue.add(new Work(weight, scheduler.nanoTime(), run));
+    queue.add(new Work(weight, scheduler.nanoTime(), frame, run));
     if (asleep) {
       wake();
     }
@@ -299,6 +308,7 @@ final class Sequencer {
     Work oldest = queue.peek();
     if (oldest != null) {
       waits.record(scheduler.nanoTime() - oldest.queuedNanos, TimeUnit.NANOSECONDS);
+      prefetchQueued();
     }
     while (batch.bytes() < BATCH_BYTES && !queue.isEmpty()) {
       Work work = queue.remove();
@@ -318,6 +328,16 @@ final class Sequencer {
       pace.onProposed(batch.runs(), batch.members(), now);
       submit();
     }
+  }
+
+  private void prefetchQueued() {
+    List<ConversationId> conversations = new ArrayList<>();
+    for (Work work : Iterables.limit(queue, MOST_PREFETCHED)) {
+      if (work.frame != null) {
+        conversations.add(Protos.conversation(work.frame.getConversation()));
+      }
+    }
+    store.prefetch(conversations);
   }
 
   private boolean mayHurry(long nowNanos) {

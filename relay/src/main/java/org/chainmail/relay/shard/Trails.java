@@ -1,7 +1,12 @@
 package org.chainmail.relay.shard;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.protocol.ConversationId;
@@ -26,41 +31,43 @@ final class Trails {
 
   private static final int MOST_DOUBLINGS = 9;
 
-  private static final class Trail {
-    long newest = -1;
+  // A user's words lie together in one array, so that a recipient costs one wait for memory.
+  private static final int WORDS = 4;
 
-    /** Counts whatever would outdate a scan. */
-    int version;
+  /** One more than the number of their newest change. */
+  private static final int END = 0;
 
-    /** Of all the user's heads, if {@link #known}. */
-    long digest;
+  /** Counts whatever would outdate a scan. */
+  private static final int VERSION = 1;
 
-    boolean known;
+  /** Of all the user's heads, if they are {@link #known}. */
+  private static final int DIGEST = 2;
 
-    /** The scan may have seen any part of the command at this position. */
-    long scannedAtPosition;
+  /** The scan may have seen any part of the command at this position. */
+  private static final int SCANNED_AT = 3;
 
-    int triesToLearn;
-    long triedAtNanos;
-  }
+  private record Tries(int count, long lastNanos) {}
 
   /** Begun before a user's heads are read from the store, to notice what lands meanwhile. */
   final class Scan {
-    private final Trail trail;
-    private final int version;
+    private final int user;
+    private final long version;
+    private final long restartsBefore = restarts;
 
-    private Scan(Trail trail) {
-      this.trail = trail;
-      version = trail.version;
+    private Scan(int user) {
+      this.user = user;
+      int at = placeOf(user);
+      version = words[at + VERSION];
     }
 
     void found(long digest) {
       synchronized (Trails.this) {
-        if (trail.version == version) {
-          trail.digest = digest;
-          trail.known = true;
-          trail.scannedAtPosition = applying > applied ? applying : 0;
-          trail.triesToLearn = 0;
+        int at = placeOf(user);
+        if (restarts == restartsBefore && words[at + VERSION] == version) {
+          words[at + DIGEST] = digest;
+          words[at + SCANNED_AT] = applying > applied ? applying : 0;
+          known.set(user);
+          triesToLearn.remove(user);
         }
       }
     }
@@ -68,10 +75,10 @@ final class Trails {
 
   private final ShardStream stream;
   private final Whereabouts whereabouts;
-
-  /** By {@link Whereabouts.User#number}. */
-  private final List<@Nullable Trail> byUser = new ArrayList<>();
-
+  private final BitSet known = new BitSet();
+  private final Map<Integer, Tries> triesToLearn = new HashMap<>();
+  private long[] words = {};
+  private long restarts;
   private volatile long applying;
   private long applied;
 
@@ -92,35 +99,42 @@ final class Trails {
    * @param unsettled those for whom it changed something that no push tells
    */
   synchronized void onApplied(
-      List<Change> changes, List<List<Whereabouts.User>> recipients, Iterable<UserId> unsettled) {
+      List<Change> changes, List<int[]> recipients, Collection<UserId> unsettled) {
     for (int i = 0; i < changes.size(); i++) {
       link(changes.get(i), recipients.get(i));
     }
     stream.addAll(changes);
-    for (Whereabouts.User user : whereabouts.find(unsettled)) {
-      Trail trail = trailOf(user);
-      trail.version++;
-      trail.known = false;
+    for (int user : whereabouts.find(unsettled)) {
+      int at = placeOf(user);
+      words[at + VERSION]++;
+      known.clear(user);
     }
     applied = applying;
   }
 
-  private void link(Change change, List<Whereabouts.User> recipients) {
+  private void link(Change change, int[] recipients) {
     for (int i = 0; i < change.links.length; i++) {
-      Whereabouts.User user = recipients.get(i);
-      Trail trail = trailOf(user);
-      long back = Math.min(change.number - trail.newest, Integer.MAX_VALUE);
-      change.links[i] = (long) user.number << Integer.SIZE | back;
-      trail.newest = change.number;
-      trail.version++;
-      trail.digest ^= change.digestChange;
-      trail.known &= change.position > trail.scannedAtPosition;
+      int user = recipients[i];
+      int at = placeOf(user);
+      long back = Math.min(change.number + 1 - words[at + END], Integer.MAX_VALUE);
+      change.links[i] = (long) user << Integer.SIZE | back;
+      words[at + END] = change.number + 1;
+      words[at + VERSION]++;
+      words[at + DIGEST] ^= change.digestChange;
+      if (change.position <= words[at + SCANNED_AT]) {
+        known.clear(user);
+      }
     }
   }
 
-  private @Nullable Change before(Change change, Whereabouts.User user) {
+  private @Nullable Change newest(int user) {
+    int at = placeOf(user);
+    return stream.get(words[at + END] - 1);
+  }
+
+  private @Nullable Change before(Change change, int user) {
     for (long link : change.links) {
-      if (link >>> Integer.SIZE == user.number) {
+      if (link >>> Integer.SIZE == user) {
         return stream.get(change.number - (int) link);
       }
     }
@@ -129,32 +143,39 @@ final class Trails {
 
   synchronized void restartAt(long position) {
     stream.restartAt(position);
-    byUser.clear();
+    words = new long[0];
+    known.clear();
+    triesToLearn.clear();
+    restarts++;
     applying = position;
     applied = position;
   }
 
   synchronized Scan beginScan(UserId user) {
-    return new Scan(trailOf(whereabouts.enrol(user.name())));
+    return new Scan(whereabouts.enrol(user.name()));
+  }
+
+  /** The first user from this one on whose digest is not known. It may be a number that is free. */
+  synchronized int nextUnknown(int from) {
+    return known.nextClearBit(from);
   }
 
   /** Gives whether to scan for the user's digest now. Each scan in vain doubles the wait. */
-  synchronized boolean isDueToLearn(Whereabouts.User user, long nowNanos) {
-    Trail trail = trailOf(user);
-    long waitNanos = TimeUnit.SECONDS.toNanos(1) << Math.min(trail.triesToLearn, MOST_DOUBLINGS);
-    if (trail.known || (trail.triesToLearn > 0 && nowNanos - trail.triedAtNanos < waitNanos)) {
+  synchronized boolean isDueToLearn(int user, long nowNanos) {
+    Tries tries = triesToLearn.getOrDefault(user, new Tries(0, 0));
+    long waitNanos = TimeUnit.SECONDS.toNanos(1) << Math.min(tries.count, MOST_DOUBLINGS);
+    if (known.get(user) || (tries.count > 0 && nowNanos - tries.lastNanos < waitNanos)) {
       return false;
     }
-    trail.triesToLearn++;
-    trail.triedAtNanos = nowNanos;
+    triesToLearn.put(user, new Tries(tries.count + 1, nowNanos));
     return true;
   }
 
   /** What takes a device from the digest that it holds to the user's heads, without the store. */
   synchronized Optional<List<Change>> missed(UserId user, long held) {
-    Whereabouts.User who = whereabouts.enrol(user.name());
-    Trail trail = trailOf(who);
-    return trail.known ? between(who, held, trail.digest) : Optional.empty();
+    int who = whereabouts.enrol(user.name());
+    int at = placeOf(who);
+    return known.get(who) ? between(who, held, words[at + DIGEST]) : Optional.empty();
   }
 
   /** The user's newest changes, oldest first, if they lead from one digest to another. */
@@ -162,12 +183,11 @@ final class Trails {
     return between(whereabouts.enrol(user.name()), held, present);
   }
 
-  private Optional<List<Change>> between(Whereabouts.User user, long held, long present) {
+  private Optional<List<Change>> between(int user, long held, long present) {
     List<Change> missed = new ArrayList<>(0);
     long bytes = 0;
     for (long digest = present; digest != held; digest ^= missed.getLast().digestChange) {
-      Change change =
-          missed.isEmpty() ? stream.get(trailOf(user).newest) : before(missed.getLast(), user);
+      Change change = missed.isEmpty() ? newest(user) : before(missed.getLast(), user);
       if (change == null || missed.size() == MOST_CHANGES) {
         return Optional.empty();
       }
@@ -182,8 +202,8 @@ final class Trails {
 
   /** The one change that holds all of a conversation after an index, if there is such. */
   synchronized Optional<Change> allAfter(UserId id, ConversationId conversation, long index) {
-    Whereabouts.User user = whereabouts.enrol(id.name());
-    Change change = stream.get(trailOf(user).newest);
+    int user = whereabouts.enrol(id.name());
+    Change change = newest(user);
     for (int left = MOST_CHANGES; change != null && left > 0; left--) {
       if (change.conversation.equals(conversation)) {
         return change.first == index + 1 ? Optional.of(change) : Optional.empty();
@@ -193,15 +213,11 @@ final class Trails {
     return Optional.empty();
   }
 
-  private Trail trailOf(Whereabouts.User user) {
-    while (byUser.size() <= user.number) {
-      byUser.add(null);
+  /** May replace {@link #words}. */
+  private int placeOf(int user) {
+    if (WORDS * user >= words.length) {
+      words = Arrays.copyOf(words, 2 * WORDS * (user + 1));
     }
-    Trail trail = byUser.get(user.number);
-    if (trail == null) {
-      trail = new Trail();
-      byUser.set(user.number, trail);
-    }
-    return trail;
+    return WORDS * user;
   }
 }

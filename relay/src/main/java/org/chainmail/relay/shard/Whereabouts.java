@@ -5,71 +5,30 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Presence;
 
-/** The gateways on which each user has a connection. Thread-safe. */
+/**
+ * The gateways on which each user has a connection. Users have numbers once they have been online.
+ * Thread-safe.
+ */
 final class Whereabouts {
   private static final long[] NOWHERE = {};
 
-  /** Somebody who has been online since this node started. Finding one by name is the dear part. */
-  static final class User {
-    /** They count from 0, with no gaps. */
-    final int number;
-
-    final String name;
-
-    /**
-     * For each connection, the number of its gateway and then its session. In one array that is
-     * never changed, since each further object would cost each recipient a cache miss.
-     */
-    volatile long[] connections = NOWHERE;
-
-    private User(int number, String name) {
-      this.number = number;
-      this.name = name;
-    }
-
-    boolean isOnAny(int[] gateways) {
-      long[] pairs = connections;
-      for (int i = 0; i < pairs.length; i += 2) {
-        if (Ints.contains(gateways, (int) pairs[i])) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    /** A new link can bring word of a connection twice. */
-    private void add(int gateway, long session) {
-      remove(gateway, known -> known == session);
-      connections = Longs.concat(connections, new long[] {gateway, session});
-    }
-
-    private void remove(int gateway, LongPredicate which) {
-      long[] pairs = connections;
-      long[] kept = new long[pairs.length];
-      int length = 0;
-      for (int i = 0; i < pairs.length; i += 2) {
-        if (pairs[i] != gateway || !which.test(pairs[i + 1])) {
-          kept[length++] = pairs[i];
-          kept[length++] = pairs[i + 1];
-        }
-      }
-      connections = length == pairs.length ? pairs : Arrays.copyOf(kept, length);
-    }
-  }
-
   private final Map<String, Integer> gatewayNumbers = new ConcurrentHashMap<>();
   private final List<String> gateways = new CopyOnWriteArrayList<>();
-  private final Map<String, User> users = new ConcurrentHashMap<>();
-  private final List<User> byNumber = new ArrayList<>();
+  private final UserNumbers users = new UserNumbers();
+
+  /** By user. Null stands for nowhere. */
+  private volatile AtomicReferenceArray<long[]> connections = new AtomicReferenceArray<>(0);
 
   /** The users that each gateway has had, so that its loss costs no visit to all the others. */
   private final Map<String, BitSet> visitors = new HashMap<>();
@@ -78,8 +37,34 @@ final class Whereabouts {
   volatile Happenings waking = Happenings.IGNORED;
 
   boolean isOnline(UserId id) {
-    User user = users.get(id.name());
-    return user != null && user.connections.length > 0;
+    int user = users.find(id.name());
+    return user != UserNumbers.NONE && connectionsOf(user).length > 0;
+  }
+
+  /** For each connection, the number of its gateway and then its session. Never changed. */
+  long[] connectionsOf(int user) {
+    AtomicReferenceArray<long[]> all = connections;
+    long[] pairs = user < all.length() ? all.get(user) : null;
+    return pairs == null ? NOWHERE : pairs;
+  }
+
+  long[][] connectionsOf(int[] some) {
+    long[][] found = new long[some.length][];
+    for (int i = 0; i < some.length; i++) {
+      long[] pairs = connectionsOf(some[i]);
+      found[i] = pairs.length == 0 ? NOWHERE : pairs; // Which brings it into the cache.
+    }
+    return found;
+  }
+
+  boolean isOnAny(int user, int[] gateways) {
+    long[] pairs = connectionsOf(user);
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (Ints.contains(gateways, (int) pairs[i])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** They count from 0, with no gaps. */
@@ -102,52 +87,80 @@ final class Whereabouts {
   }
 
   /** Leaves out those who have never been online: a list of members may hold any name. */
-  List<User> find(Iterable<UserId> ids) {
-    List<User> found = new ArrayList<>();
+  int[] find(Collection<UserId> ids) {
+    int[] found = new int[ids.size()];
+    int count = 0;
     for (UserId id : ids) {
-      User user = users.get(id.name());
-      if (user != null) {
-        found.add(user);
+      found[count] = users.find(id.name());
+      count += found[count] == UserNumbers.NONE ? 0 : 1;
+    }
+    return count == found.length ? found : Arrays.copyOf(found, count);
+  }
+
+  /** As {@link #find} for each group. It waits for the memory of all of them together. */
+  List<int[]> findAll(List<List<UserId>> groups) {
+    int[] hashes = new int[groups.stream().mapToInt(List::size).sum()];
+    int count = 0;
+    for (List<UserId> group : groups) {
+      for (UserId id : group) {
+        hashes[count++] = id.name().hashCode();
       }
     }
+    users.prefetch(hashes);
+    List<int[]> found = new ArrayList<>(groups.size());
+    groups.forEach(group -> found.add(find(group)));
     return found;
   }
 
   /** What {@link #find} gives can change only when this does. */
   int count() {
-    return users.size();
+    return users.count();
   }
 
-  /** Up to so many, from one number on. */
-  synchronized List<User> numbered(int from, int most) {
-    return List.copyOf(byNumber.subList(from, Math.min(byNumber.size(), from + most)));
+  UserId nameOf(int user) {
+    return new UserId(users.nameOf(user));
   }
 
   /** For a user who has a device online. */
-  User enrol(String name) {
-    User known = users.get(name);
-    return known != null ? known : addUser(name);
-  }
-
-  private synchronized User addUser(String name) {
-    return users.computeIfAbsent(
-        name,
-        _ -> {
-          byNumber.add(new User(byNumber.size(), name));
-          return byNumber.getLast();
-        });
+  int enrol(String name) {
+    return users.findOrAdd(name);
   }
 
   synchronized void update(String gateway, Presence presence) {
     int number = numberOf(gateway);
     for (Presence.Connection arrived : presence.getArrivedList()) {
-      User user = enrol(arrived.getUser());
-      user.add(number, arrived.getSession());
-      visitors.computeIfAbsent(gateway, _ -> new BitSet()).set(user.number);
+      int user = enrol(arrived.getUser());
+      // A new link can bring word of a connection twice.
+      long[] others = without(user, number, session -> session == arrived.getSession());
+      setConnections(user, Longs.concat(others, new long[] {number, arrived.getSession()}));
+      visitors.computeIfAbsent(gateway, _ -> new BitSet()).set(user);
     }
     for (Presence.Connection left : presence.getLeftList()) {
-      enrol(left.getUser()).remove(number, session -> session == left.getSession());
+      int user = enrol(left.getUser());
+      setConnections(user, without(user, number, session -> session == left.getSession()));
     }
+  }
+
+  private long[] without(int user, int gateway, LongPredicate which) {
+    long[] pairs = connectionsOf(user);
+    long[] kept = new long[pairs.length];
+    int length = 0;
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (pairs[i] != gateway || !which.test(pairs[i + 1])) {
+        kept[length++] = pairs[i];
+        kept[length++] = pairs[i + 1];
+      }
+    }
+    return length == pairs.length ? pairs : Arrays.copyOf(kept, length);
+  }
+
+  private void setConnections(int user, long[] pairs) {
+    if (user >= connections.length()) {
+      long[][] larger = new long[2 * (user + 1)][];
+      Arrays.setAll(larger, this::connectionsOf);
+      connections = new AtomicReferenceArray<>(larger);
+    }
+    connections.set(user, pairs);
   }
 
   /** Since its link came up. */
@@ -159,7 +172,7 @@ final class Whereabouts {
     int number = numberOf(gateway);
     BitSet seen = visitors.remove(gateway);
     if (seen != null) {
-      seen.stream().forEach(user -> byNumber.get(user).remove(number, _ -> true));
+      seen.stream().forEach(user -> setConnections(user, without(user, number, _ -> true)));
     }
   }
 }

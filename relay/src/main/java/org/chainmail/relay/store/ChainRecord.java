@@ -2,14 +2,11 @@ package org.chainmail.relay.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
-import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.storage.RecordTable;
 import org.jspecify.annotations.Nullable;
@@ -209,14 +206,14 @@ final class ChainRecord {
     return ChainState.decode(encoded);
   }
 
-  /** How much of its start {@link #members} needs. */
+  /** How much of its start {@link #access} needs. */
   int bytesThroughAccess() {
     return peakAt(peaks()) + view.getInt(ACCESS_BYTES_AT);
   }
 
   /** The record must have entries. */
-  List<UserId> members() {
-    return Access.membersOf(view.slice(peakAt(peaks()), view.getInt(ACCESS_BYTES_AT)));
+  ByteBuffer access() {
+    return view.slice(peakAt(peaks()), view.getInt(ACCESS_BYTES_AT));
   }
 
   private static int peakAt(int place) {

@@ -1,6 +1,8 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -120,6 +123,11 @@ public final class ChainStore implements AutoCloseable {
     return new CommittedChain(state(conversation, start), start.isFrozen(), start.wantsKeys());
   }
 
+  /** Makes the next reads of these quicker, by waiting for all their memory at once. */
+  public void prefetch(List<ConversationId> conversations) {
+    files.chains().prefetch(Lists.transform(conversations, ConversationId::founding));
+  }
+
   /** That of the record whose start this is, or a later one. */
   private ChainState state(ConversationId asked, ChainRecord start) {
     long length = start.length();
@@ -151,13 +159,13 @@ public final class ChainStore implements AutoCloseable {
     return files.chains().read(conversation.founding(), ChainRecord.SUMMARY_BYTES).summary();
   }
 
-  /** Of a conversation that exists. It decodes no more of the state than that. */
-  public List<UserId> membersOf(ConversationId conversation) {
+  /** Of a conversation that exists. A copy of its {@link Access}, not decoded. */
+  public ByteBuffer accessOf(ConversationId conversation) {
     ChainRecord start = files.chains().read(conversation.founding(), ChainRecord.SMALL_BYTES);
     while (start.size() < start.bytesThroughAccess()) {
       start = files.chains().read(conversation.founding(), start.bytesThroughAccess());
     }
-    return start.members();
+    return start.access();
   }
 
   /** How many entries the shard has stored since this one, which must be committed. */

@@ -391,7 +391,7 @@ class OverloadTest {
   }
 
   /** A cluster whose one link never drains by itself. */
-  static final class SlowLink implements Cluster {
+  static class SlowLink implements Cluster {
     final AtomicLong unsent = new AtomicLong();
     volatile Runnable beforeReading = () -> {};
     private final BlockingQueue<byte[]> sent = new LinkedBlockingQueue<>();

@@ -53,7 +53,7 @@ abstract class ProviderTest {
     client =
         AuthorityClient.connect(
             authority.newIdentity(Role.OPERATOR, "idp"), List.of(server.address()));
-    scim = new ScimServer(client, new Tokens(root.resolve("tokens")), 0, Optional.empty(), _ -> {});
+    scim = new ScimServer(client, root.resolve("tokens"), 0, Optional.empty(), _ -> {});
     token = Files.readString(root.resolve("tokens")).strip();
   }
 

@@ -1,15 +1,10 @@
 package org.chainmail.authority.push;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -87,19 +82,7 @@ final class PagingGateway implements AutoCloseable {
   private HttpRequest request(Page page) {
     // No character of a login needs escaping.
     String body = "{\"type\":\"call\",\"user\":\"" + page.user.name() + "\"}";
-    String seconds = Long.toString(Instant.now().getEpochSecond());
-    byte[] signature =
-        Hashing.hmacSha256(webhook.secret().toByteArray())
-            .hashString(page.id + "." + seconds + "." + body, UTF_8)
-            .asBytes();
-    return HttpRequest.newBuilder(webhook.url())
-        .version(HttpClient.Version.HTTP_1_1)
-        .header("Content-Type", "application/json")
-        .header("webhook-id", page.id.toString())
-        .header("webhook-timestamp", seconds)
-        .header("webhook-signature", "v1," + Base64.getEncoder().encodeToString(signature))
-        .POST(HttpRequest.BodyPublishers.ofString(body))
-        .build();
+    return webhook.secret().request(webhook.url(), page.id.toString(), body);
   }
 
   @Override

@@ -40,6 +40,7 @@ import org.chainmail.wire.authority.Rung;
 import org.chainmail.wire.authority.Timetable;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.http.WebhookSecret;
 import org.chainmail.wire.waking.AuthorityHosts;
 
 /**
@@ -53,7 +54,9 @@ public final class SimulatedPaging implements Summoner.Means {
           PagingConfig.DEFAULT.repeat(),
           Optional.of(
               new PagingConfig.Webhook(
-                  URI.create("https://paging.invalid"), ByteString.EMPTY, Duration.ofMinutes(5))));
+                  URI.create("https://paging.invalid"),
+                  WebhookSecret.parse(WebhookSecret.generate()).orElseThrow(),
+                  Duration.ofMinutes(5))));
 
   private record MemoryNotes(Map<Hash, ByteString> all) implements Notes {
     @Override

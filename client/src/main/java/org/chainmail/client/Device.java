@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Condition;
 import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.client.events.Event;
+import org.chainmail.client.events.Position;
 import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.people.Absence;
@@ -237,6 +239,19 @@ public final class Device implements AutoCloseable {
 
   public Subscription listen(DeviceListener listener) {
     return thread.core().listen(listener);
+  }
+
+  /**
+   * Up to {@code most} events of all conversations that come after a position, each conversation's
+   * in its order. It completes as soon as there are any, or with none after {@code patience}. A
+   * position outlasts the process, and any number of readers can use it. It fails with {@link
+   * Position.Unknown} for one that this store did not give.
+   */
+  public CompletableFuture<Event.Batch> events(Position after, int most, Duration patience) {
+    if (most < 1) {
+      throw new IllegalArgumentException("a batch holds 1 event or more");
+    }
+    return thread.ask((core, result) -> core.events().after(after, most, patience, result));
   }
 
   /** The head exchange: checks with the witness, and codes for comparing with a colleague. */

@@ -482,6 +482,10 @@ public final class DeviceCore {
     return new TeamCalls(this, parts);
   }
 
+  public EventFeed events() {
+    return parts.events.get();
+  }
+
   public RequestQueue requests() {
     return parts.queue;
   }

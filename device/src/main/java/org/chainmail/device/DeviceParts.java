@@ -100,6 +100,7 @@ final class DeviceParts {
   final Attention attention = new Attention(this);
   final Unwoken unwoken = new Unwoken(this);
   final Supplier<ErasureLimits> erasureLimits = Suppliers.memoize(() -> new ErasureLimits(this));
+  final Supplier<EventFeed> events = Suppliers.memoize(() -> new EventFeed(this));
   final PatientSearches patientSearches = new PatientSearches();
   final Set<Place> prefetching = new HashSet<>(0);
   private final AuthorityQuestions authority;

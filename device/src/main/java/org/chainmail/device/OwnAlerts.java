@@ -16,6 +16,7 @@ import org.chainmail.client.content.Place;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.RecentMessages;
+import org.chainmail.device.events.EventLog;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -127,6 +128,9 @@ final class OwnAlerts {
     String news = state.describe() + state.round();
     if (!news.equals(told.put(place, news))) {
       followers.forEach(it -> parts.steps.afterCommit(() -> it.accept(message, state)));
+      if (new EventLog(parts.store).isKept()) {
+        parts.events.get().onOwnAlert(place);
+      }
     }
     long now = parts.clock.now().hospitalMillis();
     for (long due : List.of(passingOn.dueMillis(message, state), state.phoneAtMillis())) {

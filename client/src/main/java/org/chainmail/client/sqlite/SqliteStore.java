@@ -163,6 +163,16 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public long revision() {
+    return views().lastingRevision();
+  }
+
+  @Override
+  public List<ConversationId> changedSince(long revision) {
+    return views().changedSince(revision);
+  }
+
+  @Override
   public List<ConversationId> labelled(String label) {
     return views().labelled(label);
   }

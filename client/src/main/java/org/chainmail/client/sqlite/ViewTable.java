@@ -57,13 +57,23 @@ final class ViewTable {
   }
 
   List<ConversationId> changedElsewhere() {
-    List<ConversationId> changed =
-        othersWrote
-            ? db.all("SELECT id FROM views WHERE revision > ?", ViewTable::id, revisionSeen)
-            : List.of();
+    List<ConversationId> changed = othersWrote ? changedSince(revisionSeen).reversed() : List.of();
     othersWrote = false;
     revisionSeen = lastRevision();
     return changed;
+  }
+
+  List<ConversationId> changedSince(long revision) {
+    return db.all(
+        "SELECT id FROM views WHERE revision > ? ORDER BY revision DESC", ViewTable::id, revision);
+  }
+
+  /** An empty view may be forgotten, and its number is then used again. */
+  long lastingRevision() {
+    return db.first(
+            "SELECT revision FROM views WHERE head >= 0 ORDER BY revision DESC LIMIT 1",
+            row -> row.getLong(1))
+        .orElse(0L);
   }
 
   private long lastRevision() {

@@ -51,6 +51,16 @@ public interface DeviceStore extends AutoCloseable {
     return conversations();
   }
 
+  /** It grows with each change to a view that has entries. Always 0 if the store keeps no count. */
+  default long revision() {
+    return 0;
+  }
+
+  /** At least those whose views have changed since the store had that {@link #revision}. */
+  default List<ConversationId> changedSince(long revision) {
+    return lastChangedFirst();
+  }
+
   /** At least those that have this {@linkplain Labels label}. */
   default List<ConversationId> labelled(String label) {
     return conversations();

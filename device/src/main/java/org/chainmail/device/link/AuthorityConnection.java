@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.client.NoAnswer;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Steps;
@@ -193,6 +194,6 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     List<Question> lost = List.copyOf(open.values());
     open.clear();
     close();
-    lost.forEach(question -> question.answer.fail(why));
+    lost.forEach(question -> question.answer.fail(new NoAnswer(why)));
   }
 }

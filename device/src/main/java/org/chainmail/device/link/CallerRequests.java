@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.chainmail.client.NoAnswer;
 import org.chainmail.client.Refusal;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.step.Steps;
@@ -47,7 +48,8 @@ public record CallerRequests(
                 settle(MalformedException.orEmpty(() -> check.apply(reply)), result);
               } else if (reply.getFailure().getFileStore()) {
                 result.fail(
-                    "the hospital's storage for files is down or full. Messages without a file still go");
+                    new NoAnswer(
+                        "the hospital's storage for files is down or full. Messages without a file still go"));
               } else if (reply.getFailure().getReason() == Failure.Reason.NOT_FOUND) {
                 result.fail(new NotFound(refusal(frame, Failure.Reason.NOT_FOUND)));
               } else {
@@ -81,12 +83,16 @@ public record CallerRequests(
               }
               started[0].cancel();
               if (turnMillis > lastTurnMillis) {
-                result.fail("the relay is too busy for files. Messages without a file still go");
+                result.fail(
+                    new NoAnswer(
+                        "the relay is too busy for files. Messages without a file still go"));
                 return;
               }
               String why =
                   relay.connector().problem().map(problem -> " (" + problem + ")").orElse("");
-              result.fail("the relay did not answer within " + PATIENCE.toSeconds() + " s" + why);
+              result.fail(
+                  new NoAnswer(
+                      "the relay did not answer within " + PATIENCE.toSeconds() + " s" + why));
             });
 
     limit[0].in(PATIENCE.toMillis());

@@ -128,7 +128,7 @@ abstract class DeviceAction extends Action implements Caller {
   public final <T> T await(CompletableFuture<T> work)
       throws InterruptedException, ExecutionException {
     if (!finishes(work, patience)) {
-      throw new CommandFailure(
+      throw CommandFailure.noAnswer(
           lastingTrouble()
               .orElse(noAnswer() + " Check the network and the cluster, and try again."));
     }
@@ -362,7 +362,7 @@ abstract class DeviceAction extends Action implements Caller {
   @Override
   public final void awaitConnectionOr(Device device, String consequence) {
     if (!Waiting.until(patience, device::isOnline)) {
-      throw new CommandFailure(noAnswer() + " " + consequence);
+      throw CommandFailure.noAnswer(noAnswer() + " " + consequence);
     }
   }
 

@@ -63,6 +63,7 @@ public final class Main {
           AttentionCommands.MuteCommand.class,
           AttentionCommands.DutyCommand.class,
           PipeCommand.class,
+          ServeCommand.class,
           Hl7Command.class,
           SeatCommand.class,
           ChangeCommands.Add.class,

@@ -13,6 +13,7 @@ import org.chainmail.connectors.operations.CommandFailure;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.pipe.Answers;
 import org.chainmail.connectors.pipe.Operations;
+import org.chainmail.connectors.pipe.Order;
 import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.Limits;
@@ -47,7 +48,7 @@ final class PipeCommand extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    Answers answers = new Answers(this, device, this::write);
+    Answers answers = new Answers(this, device, Order.AS_GIVEN, this::write);
     device.listen(answers);
     var _ = device.alerts().follow(answers::onAlert);
     device.resume();

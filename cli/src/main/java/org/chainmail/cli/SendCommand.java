@@ -159,7 +159,9 @@ class SendCommand extends DeviceAction {
     int status;
     if (lines == null) {
       Optional<Path> path = Optional.ofNullable(file);
-      Deed say = Messages.say(words(), about.patient(), urgent, reply, correct, path);
+      Deed say =
+          Messages.say(
+              words(), about.patient(), urgent, reply, correct, path.map(Messages::nameOf));
       Request request = Messages.request(partCited(device, named), say, options, conversation);
       FileSource source =
           path.map(it -> requests.fileAt(it, CompletableFuture.completedFuture(null)))

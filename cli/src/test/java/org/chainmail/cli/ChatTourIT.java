@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.connectors.operations.Exit;
+import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -46,6 +47,7 @@ class ChatTourIT {
         this::postNotices,
         this::lookAfterDevices,
         this::serve);
+    tour.leaveTo(ServeIT.class, "serve --port 0 --tokens F --tls-certificate F --tls-key F");
     tour.leaveTo(SignInIT.class, "enroll --sign-in PAGE", "read W --shared PAGE");
     tour.leaveTo(
         Hl7IT.class,
@@ -201,6 +203,11 @@ class ChatTourIT {
     tour.until(
             "port",
             "hl7 --port 0 --routes wards.toml --to Cardiology --then Cardiology --after 120 --encoding ISO-8859-1 --json --home lab")
+        .kill();
+    tour.until(
+            "listening",
+            "serve --port 0 --tokens tokens --webhook http://127.0.0.1:%d/hook --webhook-secret secret --webhook-after start --json --home lab"
+                .formatted(Ports.freeBlock(1)))
         .kill();
     tour.check(
         tour.start("pipe --home lab").input(List.of("{\"op\":\"list\"}")), Exit.DONE, "Results");

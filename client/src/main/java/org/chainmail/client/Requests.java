@@ -72,15 +72,27 @@ public final class Requests {
 
   /** It is read at its request's turn, once {@code written} has completed. */
   public FileSource fileAt(Path path, CompletableFuture<?> written) {
+    return source(
+        written,
+        isRepeat ->
+            isRepeat && !Files.isRegularFile(path) ? Optional.empty() : Optional.of(read(path)));
+  }
+
+  public FileSource fileOf(String name, byte[] bytes) {
+    return source(CompletableFuture.completedFuture(null), _ -> Optional.of(named(name, bytes)));
+  }
+
+  private interface Reader {
+    Optional<OutgoingFile> read(boolean isRepeat) throws IOException;
+  }
+
+  private FileSource source(CompletableFuture<?> ready, Reader reader) {
     return (isRepeat, result) -> {
       var _ =
-          written.whenCompleteAsync(
+          ready.whenCompleteAsync(
               (_, _) -> {
                 try {
-                  Optional<OutgoingFile> file =
-                      isRepeat && !Files.isRegularFile(path)
-                          ? Optional.empty()
-                          : Optional.of(read(path));
+                  Optional<OutgoingFile> file = reader.read(isRepeat);
                   thread.tell(_ -> result.accept(file));
                 } catch (IOException | RuntimeException e) {
                   thread.tell(_ -> result.fail(new Unreadable(e)));
@@ -103,12 +115,15 @@ public final class Requests {
     if (Files.isDirectory(path)) {
       throw new IOException(path + " is a folder, so nothing was sent.");
     }
-    String name = String.valueOf(path.getFileName());
+    try (InputStream in = Files.newInputStream(path)) {
+      return named(String.valueOf(path.getFileName()), in.readNBytes(Attachment.MAX_BYTES + 1));
+    }
+  }
+
+  private static OutgoingFile named(String name, byte[] bytes) {
     String type =
         Objects.requireNonNullElse(
             URLConnection.guessContentTypeFromName(name), "application/octet-stream");
-    try (InputStream in = Files.newInputStream(path)) {
-      return new OutgoingFile(name, type, in.readNBytes(Attachment.MAX_BYTES + 1));
-    }
+    return new OutgoingFile(name, type, bytes);
   }
 }

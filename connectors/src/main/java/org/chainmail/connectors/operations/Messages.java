@@ -104,13 +104,17 @@ public final class Messages {
       boolean urgent,
       @Nullable Long reply,
       @Nullable Long correct,
-      Optional<Path> file) {
+      Optional<String> fileName) {
     Content words = patient.map(text::about).orElse(text);
     return new Deed.Say(
         urgent ? words.asUrgent() : words,
         Optional.ofNullable(reply),
         Optional.ofNullable(correct),
-        file.map(it -> String.valueOf(it.getFileName())));
+        fileName);
+  }
+
+  public static String nameOf(Path file) {
+    return String.valueOf(file.getFileName());
   }
 
   /** For a handle in whose part the options say what was read, and whose conditions must hold. */
@@ -157,10 +161,23 @@ public final class Messages {
   /** The path is the caller's: a sender's name for a file is never used as one. */
   public static void saveFile(Caller action, Device device, Message message, Path path)
       throws IOException, InterruptedException, ExecutionException {
+    byte[] bytes = download(device, message, standingFile(action, device, message));
+    var _ =
+        WholeFiles.<Path, IOException>write(
+            path,
+            out -> {
+              out.write(bytes);
+              return path;
+            });
+  }
+
+  /** Fails unless the device can tell that it has not been withdrawn. */
+  public static Attachment standingFile(Caller action, Device device, Message message)
+      throws InterruptedException, ExecutionException {
     Conversation conversation = device.conversation(message.conversation());
     // A withdrawal may lie anywhere after it, and the file needs the relay in any case.
     if (!device.heads().checkWard(conversation.id(), action.patience()).get()) {
-      throw new CommandFailure(action.noAnswer() + " Nothing was written.");
+      throw CommandFailure.noAnswer(action.noAnswer() + " Nothing was written.");
     }
     Optional<Content> shown = completed(device, message).content();
     if (shown.filter(Content::isWithdrawn).isPresent()) {
@@ -173,21 +190,17 @@ public final class Messages {
           "#%d may have been withdrawn, since later messages have not reached this device. Nothing was written."
               .formatted(message.index()));
     }
-    Attachment file =
-        shown
-            .flatMap(Content::file)
-            .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));
+    return shown
+        .flatMap(Content::file)
+        .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));
+  }
+
+  public static byte[] download(Device device, Message message, Attachment file)
+      throws InterruptedException {
     try {
-      byte[] bytes = file.download(conversation).get();
-      var _ =
-          WholeFiles.<Path, IOException>write(
-              path,
-              out -> {
-                out.write(bytes);
-                return path;
-              });
+      return file.download(device.conversation(message.conversation())).get();
     } catch (ExecutionException e) {
-      throw new CommandFailure("The file was not fetched: " + whyNotMoved(e) + ".");
+      throw new CommandFailure("The file was not fetched: " + whyNotMoved(e) + ".", e);
     }
   }
 

@@ -81,11 +81,6 @@ public final class Successors {
     return device.thread().call(core -> core.conversation(part).history().partAfter(given)).join();
   }
 
-  /** Whether no earlier part leads to this one, or is on its way. */
-  public static boolean isFirst(Device device, ConversationId part) {
-    return device.thread().call(core -> core.conversation(part).history().isFirstPart()).join();
-  }
-
   /** A warning, if this part continues one that the device has not got to its end. */
   public static Optional<String> gapBefore(Device device, Conversation part) {
     return stored(part)

@@ -1,6 +1,7 @@
 package org.chainmail.connectors.pipe;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -12,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.NoAnswer;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
@@ -29,6 +31,8 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.AlertState;
 import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.Caller;
+import org.chainmail.connectors.operations.CommandFailure;
+import org.chainmail.connectors.operations.Exit;
 import org.chainmail.connectors.text.JsonObject;
 import org.chainmail.connectors.text.Wording;
 import org.chainmail.protocol.ConversationId;
@@ -39,10 +43,20 @@ import org.jspecify.annotations.Nullable;
  * error}, and then never lands.
  */
 public final class Answers implements DeviceListener {
-  /** Past this many unanswered requests, the next is taken only as they end. */
+  /** Past this many unanswered requests of one program, the next is taken only as they end. */
   private static final int WINDOW = 1024;
 
   private static final Duration AUDIENCE_LIFE = Duration.ofSeconds(10);
+
+  /** Of an error. */
+  public enum Cause {
+    /** The request can never be right. */
+    BAD_REQUEST,
+    /** It cannot be done as things stand. */
+    NOT_DONE,
+    /** A server was silent, so it is worth repeating. */
+    NO_ANSWER
+  }
 
   interface Work {
     void run() throws IOException, InterruptedException, ExecutionException;
@@ -53,22 +67,30 @@ public final class Answers implements DeviceListener {
   private final Caller action;
   private final Device device;
   private final Consumer<JsonObject> sink;
-  private final Semaphore window = new Semaphore(WINDOW);
+  private final Order order;
+  private final Semaphore window;
   private final Set<Asked> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
   private final Set<CompletableFuture<?>> beingServed = ConcurrentHashMap.newKeySet();
   private final Set<BooleanSupplier> others = ConcurrentHashMap.newKeySet();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
 
-  /** In order, and off the device's thread, which must never wait for the program. */
-  private final Executor writer = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+  /** Off the device's thread, which must never wait for the program. */
+  private final Executor writer;
 
   private boolean leftPending;
   private boolean ended;
 
-  public Answers(Caller action, Device device, Consumer<JsonObject> sink) {
+  public Answers(Caller action, Device device, Order order, Consumer<JsonObject> sink) {
     this.action = action;
     this.device = device;
     this.sink = sink;
+    this.order = order;
+    writer = order.newExecutor();
+    window = new Semaphore(order == Order.AS_GIVEN ? WINDOW : Integer.MAX_VALUE);
+  }
+
+  Order order() {
+    return order;
   }
 
   @Override
@@ -103,12 +125,28 @@ public final class Answers implements DeviceListener {
     emit(fields.put("event", event).put("ref", request.ref()));
   }
 
-  void error(@Nullable String ref, String text) {
-    emit(errorEvent(ref, text));
+  void error(@Nullable String ref, Throwable why) {
+    boolean mayMend =
+        !device.isOnline() || Throwables.getCausalChain(why).stream().anyMatch(Answers::isSilence);
+    error(ref, mayMend ? Cause.NO_ANSWER : Cause.NOT_DONE, action.explain(why));
   }
 
-  static JsonObject errorEvent(@Nullable String ref, String text) {
-    return new JsonObject().put("event", "error").put("ref", ref).put("text", text);
+  private static boolean isSilence(Throwable why) {
+    return why instanceof NoAnswer
+        || why instanceof TimeoutException
+        || (why instanceof CommandFailure failure && failure.status() == Exit.PENDING);
+  }
+
+  void error(@Nullable String ref, Cause cause, String text) {
+    emit(errorEvent(ref, cause, text));
+  }
+
+  static JsonObject errorEvent(@Nullable String ref, Cause cause, String text) {
+    return new JsonObject()
+        .put("event", "error")
+        .put("ref", ref)
+        .put("cause", Wording.name(cause))
+        .put("text", text);
   }
 
   /** Work that throws is answered with an error. */
@@ -124,7 +162,7 @@ public final class Answers implements DeviceListener {
                   | InterruptedException
                   | ExecutionException
                   | RuntimeException e) {
-                error(request.ref(), action.explain(e));
+                error(request.ref(), e);
               } finally {
                 window.release();
               }
@@ -165,7 +203,7 @@ public final class Answers implements DeviceListener {
 
   private synchronized void fail(Asked asked, Throwable why) {
     if (unanswered.remove(asked)) {
-      error(asked.request.ref(), action.explain(why));
+      error(asked.request.ref(), why);
     }
   }
 
@@ -250,7 +288,7 @@ public final class Answers implements DeviceListener {
       }
     }
     if (trouble != null) {
-      error(null, trouble);
+      error(null, Cause.NO_ANSWER, trouble);
     }
     ended = true;
     return leftPending;

@@ -3,13 +3,12 @@ package org.chainmail.connectors.pipe;
 import static org.chainmail.connectors.pipe.PipeRequest.required;
 
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -20,6 +19,7 @@ import org.chainmail.client.Patience;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.AlertState;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.connectors.operations.Alerting;
 import org.chainmail.connectors.operations.BoardNotices;
 import org.chainmail.connectors.operations.Caller;
@@ -43,11 +43,10 @@ public final class Operations {
   private final PipeOrders orders;
   private final PipeAddresses addresses;
   private final PagerRequests pager;
-  private final Executor inTurn = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+  private final Executor inTurn;
 
   /** Duty and mutes wait only for the authority, like any other command's that they may race. */
-  private final Executor ofAttention =
-      Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+  private final Executor ofAttention;
 
   private CompletableFuture<?> lastSave = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> lastOfAttention = CompletableFuture.completedFuture(null);
@@ -59,6 +58,8 @@ public final class Operations {
     this.action = action;
     this.device = device;
     this.answers = answers;
+    inTurn = answers.order().newExecutor();
+    ofAttention = answers.order().newExecutor();
     orders = new PipeOrders(device);
     addresses = new PipeAddresses(action, device);
     pager = new PagerRequests(action, device, addresses, answers);
@@ -76,7 +77,7 @@ public final class Operations {
   /** For a request that may be cut short or otherwise broken. */
   public void reject(String json, String why) {
     PipeRequest.tagAddressIn(json).ifPresent(orders::onFailedTag);
-    answers.error(PipeRequest.refIn(json), why);
+    answers.error(PipeRequest.refIn(json), Answers.Cause.BAD_REQUEST, why);
   }
 
   /** After the last request. False if something is still pending after the action's patience. */
@@ -85,51 +86,55 @@ public final class Operations {
         && (!hasSeated || Patience.finishes(device.handOutKeys(), action.patience()));
   }
 
-  private void take(PipeRequest request) throws InterruptedException {
-    if (!Objects.equals(request.op(), "count_notice")) {
+  /** It throws if the request can never be right. Otherwise {@link Answers} answers it. */
+  public void take(PipeRequest request) throws InterruptedException {
+    Op op = Op.named(required(request.op(), "op"));
+    if (op != Op.COUNT_NOTICE) {
       action.requireMemoryFor(request.id());
     }
-    switch (required(request.op(), "op")) {
-      case "send" -> answers.onceSettled(request, orders.send(request, lastSave));
-      case "withdraw" -> answers.onceSettled(request, orders.withdraw(request));
-      case "tag" -> answers.onceSettled(request, orders.tag(request));
-      case "members" -> {
+    switch (op) {
+      case SEND -> answers.onceSettled(request, orders.send(request, lastSave));
+      case WITHDRAW -> answers.onceSettled(request, orders.withdraw(request));
+      case TAG -> answers.onceSettled(request, orders.tag(request));
+      case MEMBERS -> {
         hasSeated = true;
         answers.onceSettled(request, orders.changeMembers(request));
       }
-      case "team_call" -> {
+      case TEAM_CALL -> {
         var _ = answers.serve(request, Thread::startVirtualThread, pager.callTeam(request));
       }
-      case "mute" -> changeAttention(request, () -> pager.mute(request, true));
-      case "unmute" -> changeAttention(request, () -> pager.mute(request, false));
-      case "off_duty" -> changeAttention(request, () -> pager.goOffDuty(request));
-      case "on_duty" -> changeAttention(request, () -> pager.comeOnDuty(request));
-      case "duty" -> {
+      case MUTE -> changeAttention(request, () -> pager.mute(request, true));
+      case UNMUTE -> changeAttention(request, () -> pager.mute(request, false));
+      case OFF_DUTY -> changeAttention(request, () -> pager.goOffDuty(request));
+      case ON_DUTY -> changeAttention(request, () -> pager.comeOnDuty(request));
+      case DUTY -> {
         CompletableFuture<?> changed = lastOfAttention;
         serve(request, () -> pager.showDuty(request, changed));
       }
-      case "acknowledge" -> serve(request, () -> acknowledge(request));
-      case "alert" -> answerAlert(request, device.alerts()::current);
-      case "take" -> answerAlert(request, device.alerts()::take);
-      case "give_back" -> answerAlert(request, device.alerts()::giveBack);
-      case "call_off" -> answerAlert(request, device.alerts()::callOff);
-      case "reached" -> serve(request, () -> pager.showReached(request));
-      case "post_notice" -> serve(request, () -> pager.postNotice(request));
-      case "count_notice" -> serve(request, () -> pager.countNotice(request));
-      case "found" -> serve(request, () -> answerOnceSettled(request, found(request)));
-      case "status" -> {
+      case ACKNOWLEDGE -> serve(request, () -> acknowledge(request));
+      case ALERT -> answerAlert(request, device.alerts()::current);
+      case TAKE -> answerAlert(request, device.alerts()::take);
+      case GIVE_BACK -> answerAlert(request, device.alerts()::giveBack);
+      case CALL_OFF -> answerAlert(request, device.alerts()::callOff);
+      case REACHED -> serve(request, () -> pager.showReached(request));
+      case POST_NOTICE -> serve(request, () -> pager.postNotice(request));
+      case COUNT_NOTICE -> serve(request, () -> pager.countNotice(request));
+      case FOUND -> serve(request, () -> answerOnceSettled(request, found(request)));
+      case STATUS -> {
         CompletableFuture<List<SendId>> changes = addresses.pendingChanges(request);
         serve(request, () -> showStatus(request, changes.get()));
       }
-      case "save" -> lastSave = answers.serve(request, inTurn, () -> save(request));
-      case "follow" ->
-          serve(
-              request,
-              () -> new PipeFollow(action, device, answers, orders, request).start(addresses));
-      case "list" -> serve(request, () -> list(request));
-      default ->
-          throw new CommandFailure(
-              "\"op\" is send, acknowledge, alert, take, give_back, call_off, save, follow, list, found, members, status, withdraw, tag, reached, team_call, post_notice, count_notice, mute, unmute, off_duty, on_duty or duty.");
+      case SAVE -> lastSave = answers.serve(request, inTurn, () -> save(request));
+      case FOLLOW -> serve(request, () -> follow(request));
+      case LIST -> serve(request, () -> list(request));
+    }
+  }
+
+  private void follow(PipeRequest request) throws InterruptedException, ExecutionException {
+    if (request.all()) {
+      Thread.startVirtualThread(new FollowOfAll(action, device, answers, request)::run);
+    } else {
+      new PipeFollow(action, device, answers, orders, request).start(addresses);
     }
   }
 
@@ -183,7 +188,7 @@ public final class Operations {
                   if (failure == null) {
                     answers.answer(request, "alert", Alerting.json(alert, state, device.user()));
                   } else {
-                    answers.error(request.ref(), action.explain(failure));
+                    answers.error(request.ref(), failure);
                   }
                 },
                 Thread::startVirtualThread);
@@ -194,8 +199,19 @@ public final class Operations {
   private void save(PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
     Message message = messageIn(request);
-    Messages.saveFile(action, device, message, TypedPaths.parse(required(request.file(), "file")));
-    JsonObject saved = new JsonObject().put("file", request.file());
+    JsonObject saved = new JsonObject();
+    if (request.file() != null) {
+      Messages.saveFile(action, device, message, TypedPaths.parse(request.file()));
+      saved.put("file", request.file());
+    } else {
+      Attachment file = Messages.standingFile(action, device, message);
+      saved
+          .put("file_name", file.name())
+          .put("file_type", file.type())
+          .put(
+              "file_data",
+              Base64.getEncoder().encodeToString(Messages.download(device, message, file)));
+    }
     List<String> cautions = Messages.cautionsAbout(action, device, message);
     if (!cautions.isEmpty()) {
       saved.put("cautions", cautions);
@@ -225,7 +241,7 @@ public final class Operations {
     Conversation named = addresses.existing(request).getLast();
     action.await(named.catchUp());
     if (!action.waitsUntil(() -> changes.stream().noneMatch(this::isPending))) {
-      throw new CommandFailure(action.noAnswer() + " An earlier change is still pending.");
+      throw CommandFailure.noAnswer(action.noAnswer() + " An earlier change is still pending.");
     }
     Conversation newest = Successors.onFrom(device, named).getLast();
     answers.answer(request, "status", Wording.json(newest.summary().get()));

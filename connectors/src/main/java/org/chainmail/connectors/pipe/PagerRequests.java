@@ -76,11 +76,10 @@ record PagerRequests(Caller action, Device device, PipeAddresses addresses, Answ
     List<String> roles = required(request.roles(), "roles");
     List<SendId> places = TeamCalling.keepPlaces(device, roles);
     return () ->
-        watch(request, TeamCalling.start(action, device, request.id(), roles, words, places));
+        awaitSent(request, TeamCalling.start(action, device, request.id(), roles, words, places));
   }
 
-  private void watch(PipeRequest request, SendId id)
-      throws InterruptedException, ExecutionException {
+  private void watch(PipeRequest request, SendId id) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -90,9 +89,16 @@ record PagerRequests(Caller action, Device device, PipeAddresses addresses, Answ
                 LONGEST_WATCH,
                 leg -> answers.answer(request, "team", TeamCalling.json(leg)));
           } catch (InterruptedException | ExecutionException | RuntimeException e) {
-            answers.error(request.ref(), action.explain(e));
+            answers.error(request.ref(), e);
           }
         });
+  }
+
+  private void awaitSent(PipeRequest request, SendId id)
+      throws InterruptedException, ExecutionException {
+    if (answers.order() == Order.AS_GIVEN) {
+      watch(request, id);
+    }
     BooleanSupplier isSent =
         () ->
             device.onCall().teamCall(id).join().stream()

@@ -59,6 +59,13 @@ final class PipeOrders {
     }
     SendOptions options = optionsOf(request);
     Optional<Path> file = Optional.ofNullable(request.file()).map(TypedPaths::parse);
+    Optional<byte[]> bytes = request.fileBytes();
+    Optional<String> fileName = Optional.ofNullable(request.fileName());
+    FileSource source =
+        bytes
+            .map(it -> device.requests().fileOf(fileName.orElseThrow(), it))
+            .or(() -> file.map(it -> device.requests().fileAt(it, saved)))
+            .orElse(FileSource.NONE);
     Deed.Say say =
         Messages.say(
             request.words(),
@@ -66,7 +73,7 @@ final class PipeOrders {
             request.urgent(),
             request.reply(),
             request.correct(),
-            file);
+            fileName.or(() -> file.map(Messages::nameOf)));
     return device
         .requests()
         .submit(
@@ -76,7 +83,7 @@ final class PipeOrders {
               return asKnown(core, given, request, say.goesByTitle());
             },
             Optional.empty(),
-            file.map(it -> device.requests().fileAt(it, saved)).orElse(FileSource.NONE));
+            source);
   }
 
   private static SendOptions optionsOf(PipeRequest request) {

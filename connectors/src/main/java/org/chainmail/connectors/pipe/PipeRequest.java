@@ -1,13 +1,14 @@
 package org.chainmail.connectors.pipe;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
@@ -17,6 +18,7 @@ import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.common.base.Strings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,8 +33,8 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
-/** One line of a pipe's input. */
-record PipeRequest(
+/** One request of a program. */
+public record PipeRequest(
     @Nullable String ref,
     @Nullable String op,
     @Nullable String conversation,
@@ -49,6 +51,8 @@ record PipeRequest(
     @Nullable Long reply,
     @Nullable Long correct,
     @Nullable String file,
+    @JsonProperty("file_name") @Nullable String fileName,
+    @JsonProperty("file_data") @Nullable String fileData,
     @Nullable Long expiry,
     @Nullable Long index,
     long from,
@@ -65,14 +69,18 @@ record PipeRequest(
     @Nullable String cover,
     @Nullable String user,
     boolean all,
+    @Nullable String position,
     @Nullable Map<String, @Nullable Long> positions) {
 
-  private static final String NOT_AN_OBJECT =
-      "A request is one JSON object on one line, with each field once.";
+  private static final String NOT_AN_OBJECT = "A request is one JSON object, with each field once.";
 
   /** A number is never taken for words, since 2.50 would come out as "2.5". */
   private static final ObjectMapper JSON =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                  .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -87,16 +95,28 @@ record PipeRequest(
               number -> number.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .build();
 
-  /** The parser's own messages quote the input, which may be a patient's data. */
   static PipeRequest parse(String line) {
+    ObjectNode fields = objectIn(line);
+    if (fields.path("ref").isNumber()) {
+      fields.put("ref", refIn(line));
+    }
+    return of(fields);
+  }
+
+  /** The parser's own messages quote the input, which may be a patient's data. */
+  public static ObjectNode objectIn(String json) {
     try {
-      JsonNode tree = JSON.readTree(line);
-      if (!(tree instanceof ObjectNode fields)) {
-        throw new CommandFailure(NOT_AN_OBJECT);
+      if (JSON.readTree(json) instanceof ObjectNode fields) {
+        return fields;
       }
-      if (fields.path("ref").isNumber()) {
-        fields.put("ref", refIn(line));
-      }
+      throw new CommandFailure(NOT_AN_OBJECT);
+    } catch (JsonProcessingException _) {
+      throw new CommandFailure(NOT_AN_OBJECT);
+    }
+  }
+
+  public static PipeRequest of(ObjectNode fields) {
+    try {
       return JSON.treeToValue(fields, PipeRequest.class);
     } catch (JsonProcessingException e) {
       throw new CommandFailure(
@@ -179,6 +199,19 @@ record PipeRequest(
     return alert
         ? words.asAlert(Alerting.terms(after == null ? null : Duration.ofSeconds(after), then))
         : words;
+  }
+
+  /** Of a file that comes in the request, and not from a path. */
+  Optional<byte[]> fileBytes() {
+    if ((fileName == null) != (fileData == null) || (file != null && fileName != null)) {
+      throw new CommandFailure("\"file_name\" and \"file_data\" go together, in place of a path.");
+    }
+    try {
+      return Optional.ofNullable(fileData)
+          .map(it -> Base64.getDecoder().decode(it.replace("\n", "").replace("\r", "")));
+    } catch (IllegalArgumentException _) {
+      throw new CommandFailure("\"file_data\" is not base64.");
+    }
   }
 
   Optional<Patient> about() {

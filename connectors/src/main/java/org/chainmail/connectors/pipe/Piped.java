@@ -13,6 +13,7 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
+import org.chainmail.client.events.Event;
 import org.chainmail.connectors.operations.Given;
 import org.chainmail.connectors.operations.Playback;
 import org.chainmail.device.ConversationCore;
@@ -35,7 +36,7 @@ final class Piped {
   private final ConversationCore conversation;
   private final Given given;
   private final ConversationReading reading;
-  private ReadMark written;
+  private ReadMark written = ReadMark.NONE;
 
   Piped(Device device, DeviceCore core, ConversationId id) {
     this.device = device;
@@ -43,7 +44,6 @@ final class Piped {
     conversation = core.conversation(id);
     given = new Given(core);
     reading = new ConversationReading(device.user(), conversation.history());
-    written = given.noted(WRITTEN_NOTE + id);
   }
 
   /** For a follow. */
@@ -64,7 +64,20 @@ final class Piped {
 
   /** A follow has given all of this part so far, and now goes on in its successor. */
   void onLedOn() {
-    device.putNote(AHEAD_NOTE + id, written().encode()).join();
+    device.thread().perform(core -> core.putNote(AHEAD_NOTE + id, written().encode())).join();
+  }
+
+  /** For the events of all conversations, before the program can have them. */
+  static Event.Batch given(DeviceCore core, Event.Batch batch) {
+    Given given = new Given(core);
+    batch
+        .passed()
+        .forEach((id, spans) -> given.addToNote(WRITTEN_NOTE + id, new ReadMark(spans, 0)));
+    batch.events().stream()
+        .filter(it -> it.kind() == Event.Kind.RESTORED)
+        .map(Event::conversation)
+        .forEach(id -> given.addToNote(AHEAD_NOTE + id, given.noted(WRITTEN_NOTE + id)));
+    return batch;
   }
 
   boolean reaches(long index) {
@@ -135,7 +148,7 @@ final class Piped {
   }
 
   private synchronized ReadMark written() {
-    return written;
+    return written.plus(given.noted(WRITTEN_NOTE + id));
   }
 
   private synchronized void onWritten(ReadMark more) {

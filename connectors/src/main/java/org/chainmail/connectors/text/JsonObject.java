@@ -24,6 +24,18 @@ public final class JsonObject {
     return this;
   }
 
+  public @Nullable Object get(String name) {
+    return fields.get(name);
+  }
+
+  /** A copy. */
+  public JsonObject without(String name) {
+    JsonObject rest = new JsonObject();
+    rest.fields.putAll(fields);
+    rest.fields.remove(name);
+    return rest;
+  }
+
   @Override
   public String toString() {
     StringWriter text = new StringWriter();

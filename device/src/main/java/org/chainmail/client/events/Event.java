@@ -57,12 +57,16 @@ public record Event(
     Kind(String warning) {
       this.warning = warning;
     }
+
+    public boolean warns() {
+      return !warning.isEmpty();
+    }
   }
 
   /** In words, if it is one of the kinds that warn. */
   public Optional<String> warning() {
     return Optional.of(kind.warning)
-        .filter(it -> !it.isEmpty())
+        .filter(_ -> kind.warns())
         .map(it -> about.isEmpty() ? it : about + ": " + it);
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.checker.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -18,6 +17,7 @@ import org.chainmail.client.events.Event;
 import org.chainmail.client.events.Position;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;

@@ -106,11 +106,17 @@ final class Calls {
         claim(call.id().get(), Arrays.copyOf(call.outline().asBytes(), OUTLINE_BYTES));
       }
       byRef.put(ref, event);
-      synchronized (operations) {
-        operations.take(request);
-      }
+      take(request);
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
       event.completeExceptionally(e);
+    }
+  }
+
+  private synchronized void take(PipeRequest request) throws InterruptedException {
+    try {
+      operations.take(request);
+    } catch (RuntimeException e) {
+      throw Problem.BAD_REQUEST.because(action.explain(e));
     }
   }
 

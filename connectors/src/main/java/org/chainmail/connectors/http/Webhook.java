@@ -175,8 +175,8 @@ public final class Webhook {
   private void postInOrder(List<EventLines.Line> lane, AtomicReference<@Nullable Failure> first) {
     for (EventLines.Line line : lane) {
       // A receiver that refuses one event may still take other conversations'.
-      boolean isOutOfReach = first.get() instanceof Failure known && known.status == 0;
-      if (isOutOfReach) {
+      Failure known = first.get();
+      if (known != null && known.status == 0) {
         return;
       }
       if (!taken.contains(line.event().position())) {

@@ -26,6 +26,8 @@ public record Event(
     Spans about) {
 
   /**
+   * Some events, in order.
+   *
    * @param next where to go on from, even if there are no events
    * @param passed the entries that these events have gone past, but for messages without a key
    */

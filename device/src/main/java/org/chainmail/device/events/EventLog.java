@@ -13,6 +13,8 @@ import org.chainmail.protocol.Encoder;
  * points at entries, so it holds nothing that an erasure must find.
  */
 public record EventLog(DeviceStore store) {
+  static final List<Event.Kind> KINDS = List.of(Event.Kind.values());
+
   private static final String LAST = "events";
   private static final String PAGE = "events/";
   private static final String LOOKED = "events-looked";
@@ -43,7 +45,7 @@ public record EventLog(DeviceStore store) {
 
     private void write(Encoder out) {
       conversation
-          .write(out.u8(kind.ordinal()))
+          .write(out.u8(KINDS.indexOf(kind)))
           .u64(from)
           .u64(through)
           .optional(successor, ConversationId::write);
@@ -51,7 +53,7 @@ public record EventLog(DeviceStore store) {
 
     private static Row read(Decoder in) {
       return new Row(
-          in.choice(List.of(Event.Kind.values())),
+          in.choice(KINDS),
           ConversationId.read(in),
           in.u64(),
           in.u64(),

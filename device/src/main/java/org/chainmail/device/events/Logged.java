@@ -51,7 +51,7 @@ public final class Logged {
 
   /** True if it has just come to hold. */
   public boolean set(Event.Kind kind, boolean holds) {
-    int bit = 1 << kind.ordinal();
+    int bit = 1 << EventLog.KINDS.indexOf(kind);
     boolean isNews = holds && (standing & bit) == 0;
     standing = holds ? standing | bit : standing & ~bit;
     return isNews;

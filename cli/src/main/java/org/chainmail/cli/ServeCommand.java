@@ -76,8 +76,7 @@ final class ServeCommand extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    // From now on the device logs the changes to its alerts, whether or not anyone reads them.
-    var _ = device.events(Position.parse(first), 1, Duration.ZERO).get();
+    device.thread().tell(core -> core.events().start());
     Optional<Webhook> webhook = webhook(device);
     HttpApi api = new HttpApi(this, device, webhook);
     Tokens tokens = new Tokens(listen.tokens, HttpApi.SCOPES);

@@ -62,6 +62,10 @@ public final class EventFeed {
     new EventReader(parts, this, position, most, result).start(patience);
   }
 
+  public boolean knows(Position position) {
+    return log.pageAt(position).isPresent();
+  }
+
   /** In the step that finds the change, so that no crash comes between. */
   void onOwnAlert(Place alert) {
     add(new EventLog.Row(Event.Kind.ALERT, alert.part(), alert.index(), alert.index()));
@@ -85,7 +89,8 @@ public final class EventFeed {
     return !changed.isEmpty() || !changedBeforeStart.isEmpty();
   }
 
-  private void start() {
+  /** From then on the log has the changes to own alerts, whether or not anyone reads it. */
+  public void start() {
     if (hasStarted) {
       return;
     }

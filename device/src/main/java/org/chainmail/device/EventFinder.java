@@ -152,6 +152,8 @@ final class EventFinder {
     }
     if (awaitsKey) {
       onWaiting(logged);
+    } else {
+      waitingSinceMillis.remove(logged.id);
     }
     giveOnce(logged, Kind.NOT_A_MEMBER, isOut);
     history(logged.id).partAfter(logged.next - 1).ifPresent(next -> leadOn(logged, next));

@@ -53,8 +53,7 @@ final class EventReader {
   }
 
   void start(Duration patience) {
-    Optional<EventLog.Page> named =
-        log.page(at.page()).filter(it -> it.check() == at.check() && at.offset() <= it.length());
+    Optional<EventLog.Page> named = log.pageAt(at);
     if (named.isEmpty()) {
       result.fail(new Position.Unknown());
       return;

@@ -120,6 +120,21 @@ class SqliteStoreTest {
   }
 
   @Test
+  void aChangeComesAfterAnEarlierRevisionThoughEmptyViewsWereForgottenMeanwhile()
+      throws IOException {
+    ConversationId givenUp = ConversationId.foundedBy(1, new byte[2]);
+    try (SqliteStore store = open()) {
+      store.put(View.empty(givenUp));
+      long revision = store.revision();
+      store.forget(givenUp);
+      store.put(View.empty(ward));
+
+      assertThat(store.changedSince(revision)).containsExactly(ward);
+      assertThat(store.changedSince(revision + 1)).isEmpty();
+    }
+  }
+
+  @Test
   void aSendKeepsItsConditions() throws IOException {
     UserId ann = new UserId("ann");
     Outgoing send =

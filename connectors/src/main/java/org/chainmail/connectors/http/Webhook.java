@@ -84,8 +84,11 @@ public final class Webhook {
     this.secret = secret;
     events = new EventLines(device);
     note = "serve.webhook." + Hash.digest(url.toString().getBytes(UTF_8));
-    position =
-        device.note(note).get().map(it -> Position.parse(new String(it, UTF_8))).orElse(first);
+    Optional<byte[]> stored = device.note(note).get();
+    if (stored.isEmpty() && !device.thread().call(core -> core.events().knows(first)).get()) {
+      throw new Position.Unknown();
+    }
+    position = stored.map(it -> Position.parse(new String(it, UTF_8))).orElse(first);
     connections = WebTrust.client(WebTrust.ofThisMachine());
     http = connections.build();
   }

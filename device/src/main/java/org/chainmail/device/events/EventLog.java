@@ -3,6 +3,7 @@ package org.chainmail.device.events;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.events.Event;
+import org.chainmail.client.events.Position;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -91,6 +92,11 @@ public record EventLog(DeviceStore store) {
 
   public Optional<Page> page(long number) {
     return number == 0 ? Optional.of(Page.BEFORE_ALL) : store.note(PAGE + number, Page::read);
+  }
+
+  /** Empty unless this log gave that position. */
+  public Optional<Page> pageAt(Position at) {
+    return page(at.page()).filter(it -> it.check == at.check() && at.offset() <= it.length());
   }
 
   public void append(Page page) {

@@ -158,6 +158,7 @@ public final class Witness implements AutoCloseable {
       release();
       throw e;
     }
+    server.letUrgentDialsPass();
     service.start();
     var _ =
         disk.scheduleWithFixedDelay(
@@ -210,7 +211,7 @@ public final class Witness implements AutoCloseable {
       return client.connect(
           address,
           identity.signer(),
-          Route.UNMASKED,
+          Route.BETWEEN_SERVERS,
           UnlessRevoked.opening(directory::isRevoked, noting));
     };
   }

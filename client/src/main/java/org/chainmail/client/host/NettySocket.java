@@ -65,7 +65,13 @@ final class NettySocket<F> implements Socket, FrameHandler {
 
   /** The same route, which also notes when the server's first bytes arrive. */
   private Route listening(Route route) {
+    boolean urgent = events.isUrgent();
     return new Route() {
+      @Override
+      public boolean isUrgent() {
+        return urgent;
+      }
+
       @Override
       public HostAndPort remap(HostAndPort server) {
         return route.remap(server);

@@ -335,6 +335,11 @@ public final class WitnessRounds
   }
 
   @Override
+  public boolean isUrgent() {
+    return inquiries.holdUpAChange();
+  }
+
+  @Override
   public void onConnected(long handshakeMillis) {
     boolean awaited = inquiries.holdUpAChange() || awaitingTouch.stream().anyMatch(Task::isTimed);
     if (briefed) {

@@ -5,6 +5,13 @@ import org.chainmail.protocol.Hash;
 
 /** What a host tells the core of a socket, in order and inside a step. */
 public interface SocketEvents<F> {
+  /**
+   * Asked at the dial: whether it should pass a crowd at the server, where the host can ask that.
+   */
+  default boolean isUrgent() {
+    return false;
+  }
+
   /** A hint that the server is alive, though its handshake is not done. */
   void onFirstBytes();
 

@@ -73,6 +73,11 @@ public final class Connector<F> implements ServerLink.Holder<F> {
       return false;
     }
 
+    /** Whether a dial should pass a crowd at the server. */
+    default boolean isUrgent() {
+      return false;
+    }
+
     /** Whether that server may have fallen silent with the present one, and so comes last. */
     default boolean mayBeLostToo(HostAndPort address) {
       return false;

@@ -51,6 +51,11 @@ final class ServerLink<F> implements SocketEvents<F> {
     socket = host.dial(server, address, this);
   }
 
+  @Override
+  public boolean isUrgent() {
+    return owner.isUrgent();
+  }
+
   void handTo(Holder<F> next) {
     holder = next;
   }

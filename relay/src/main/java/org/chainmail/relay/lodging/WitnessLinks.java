@@ -163,7 +163,7 @@ final class WitnessLinks implements WitnessLink.Listener {
             .connect(
                 HostAndPort.fromString(address),
                 identity.signer(),
-                Route.UNMASKED,
+                Route.BETWEEN_SERVERS,
                 UnlessRevoked.opening(mirror.directory()::isRevoked, opened -> open(link, opened)))
             .whenCompleteAsync(
                 (connection, _) -> {

@@ -40,7 +40,6 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
         .channel()
         .config()
         .<DefaultMaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-        .respectMaybeMoreData(false) // Or epoll accepts only one socket in each turn.
         .maxMessagesPerRead(capacity);
   }
 

@@ -10,9 +10,14 @@ import org.chainmail.frames.identity.ServerRole;
 public interface Route {
   Route DIRECT = new Route() {};
 
-  /** Masks keep browsers' scripts from fooling proxies. Between servers they only cost time. */
-  Route UNMASKED =
+  /** Ahead of devices, and with no masks, which only keep browsers from fooling proxies. */
+  Route BETWEEN_SERVERS =
       new Route() {
+        @Override
+        public boolean isUrgent() {
+          return true;
+        }
+
         @Override
         public void onAdmitted(Channel channel, ServerRole server) {
           channel
@@ -25,6 +30,11 @@ public interface Route {
   /** The address to dial in place of an advertised one. */
   default HostAndPort remap(HostAndPort address) {
     return address;
+  }
+
+  /** Whether to ask for a handshake ahead of any crowd. Only for dials that come in none. */
+  default boolean isUrgent() {
+    return false;
   }
 
   /** Called while the pipeline is empty, so a handler added here sits next to the socket. */

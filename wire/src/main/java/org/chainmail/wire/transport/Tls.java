@@ -2,6 +2,10 @@ package org.chainmail.wire.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -28,6 +32,18 @@ public interface Tls {
   /** Accepts any server that the authority certified for the role. */
   static Tls client(TrustAnchor anchor, ServerRole role) {
     return RenewableTls.build(clientBuilder(anchor, role))::newHandler;
+  }
+
+  /** The same, with a hello that passes a {@link HelloStack}. Other servers ignore its mark. */
+  static Tls urgentClient(TrustAnchor anchor, ServerRole role) {
+    ApplicationProtocolConfig mark =
+        new ApplicationProtocolConfig(
+            Protocol.ALPN,
+            SelectorFailureBehavior.NO_ADVERTISE,
+            SelectedListenerFailureBehavior.ACCEPT,
+            HelloStack.URGENT);
+    return RenewableTls.build(clientBuilder(anchor, role).applicationProtocolConfig(mark))
+        ::newHandler;
   }
 
   /** The listening end of a link between servers. Only one of the same role may dial it. */

@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -84,6 +85,12 @@ public final class Transport {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
+      // One in each turn, as by default. But this number can be raised once it listens.
+      bootstrap.option(
+          ChannelOption.RECVBUF_ALLOCATOR,
+          new ServerChannelRecvByteBufAllocator()
+              .respectMaybeMoreData(false)
+              .maxMessagesPerRead(1));
       // The kernel finds a vanished peer in two minutes, with no timer for each connection here.
       bootstrap
           .childOption(EpollChannelOption.TCP_KEEPIDLE, 60)

@@ -56,6 +56,11 @@ public final class UnprovenSockets extends ChannelInboundHandlerAdapter {
     return ceded;
   }
 
+  /** Whether so many more could come with none making way. */
+  synchronized boolean hasRoomFor(int more) {
+    return strangers.size() + more <= Math.min(mostStrangers, mostSockets - admitted);
+  }
+
   /** The peer has proved who it is. Gives false if it has had to make way, or was dialled. */
   public static boolean admit(Channel socket) {
     UnprovenSockets holder = socket.attr(HOLDER).get();

@@ -1,5 +1,6 @@
 package org.chainmail.wire.transport;
 
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.chainmail.frames.channel.Dialler;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
@@ -27,17 +29,25 @@ public final class WebSocketClient {
 
   private final EventLoopGroup group;
   private final Tls tls;
+  private final Supplier<Tls> urgentTls;
   private final AuthorityKeys keys;
   private final ServerRole role;
   private final @Nullable Trust browserTrust;
 
   public WebSocketClient(EventLoopGroup group, TrustAnchor anchor, ServerRole role) {
-    this(group, Tls.client(anchor, role), anchor.keys(), role, null);
+    this(
+        group,
+        Tls.client(anchor, role),
+        Suppliers.memoize(() -> Tls.urgentClient(anchor, role)),
+        anchor.keys(),
+        role,
+        null);
   }
 
   private WebSocketClient(
       EventLoopGroup group,
       Tls tls,
+      Supplier<Tls> urgentTls,
       AuthorityKeys keys,
       ServerRole role,
       @Nullable Trust browserTrust) {
@@ -45,17 +55,18 @@ public final class WebSocketClient {
     this.browserTrust = browserTrust;
     this.group = group;
     this.tls = tls;
+    this.urgentTls = urgentTls;
     this.keys = keys;
   }
 
   /** The same client on other threads, such as the one event loop that a device runs on. */
   public WebSocketClient on(EventLoopGroup otherGroup) {
-    return new WebSocketClient(otherGroup, tls, keys, role, browserTrust);
+    return new WebSocketClient(otherGroup, tls, urgentTls, keys, role, browserTrust);
   }
 
   /** The same client, which seals its frames a second time inside TLS, as a browser has to. */
   public WebSocketClient asBrowser(Trust trust) {
-    return new WebSocketClient(group, tls, keys, role, trust);
+    return new WebSocketClient(group, tls, urgentTls, keys, role, trust);
   }
 
   /**
@@ -122,6 +133,8 @@ public final class WebSocketClient {
     CompletableFuture<Connection> admitted = new CompletableFuture<>();
     HostAndPort target = route.remap(address);
     Dialler browser = browserTrust == null ? null : new Dialler(browserTrust, role, signer, RANDOM);
+    // A browser cannot mark its hello.
+    Tls chosen = route.isUrgent() && browser == null ? urgentTls.get() : tls;
     Function<Connection, FrameHandler> opening =
         connection -> {
           route.onAdmitted(connection.channel(), role);
@@ -134,7 +147,7 @@ public final class WebSocketClient {
               protected void initChannel(Channel channel) {
                 route.prepare(channel);
                 Successions.closeAtNext(channel, keys);
-                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                channel.pipeline().addLast(chosen.newHandler(channel.alloc()));
                 new ClientHandshake(
                         new Connection(channel), address, signer, browser, opening, admitted)
                     .install();

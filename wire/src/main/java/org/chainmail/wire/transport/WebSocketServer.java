@@ -1,14 +1,20 @@
 package org.chainmail.wire.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,6 +28,10 @@ public final class WebSocketServer implements AutoCloseable {
   /** Room for a whole node's devices to return at once. */
   private static final int MOST_HANDSHAKES = 16_384;
 
+  private static final int ACCEPTS_AT_A_TIME = 256;
+
+  private final Map<EventLoop, HelloStack> hellos = new ConcurrentHashMap<>();
+  private volatile boolean stacksHellos;
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -62,6 +72,10 @@ public final class WebSocketServer implements AutoCloseable {
             if (isChangingKeys.getAsBoolean()) {
               var _ = channel.close();
               return;
+            }
+            if (stacksHellos) {
+              HelloStack stack = hellos.computeIfAbsent(channel.eventLoop(), HelloStack::new);
+              channel.pipeline().addLast(stack.newHolder());
             }
             channel.pipeline().addLast(new TlsChoice(tls, forBrowsers));
             new ServerHandshake(new Connection(channel), key, trust, gate, unfinished).install();
@@ -119,6 +133,28 @@ public final class WebSocketServer implements AutoCloseable {
                     socket.remoteAddress() instanceof InetSocketAddress peer
                         && source.test(peer.getAddress()),
                 listener.pipeline().get(UnprovenSockets.class).cedeRoom(4 * MOST_HANDSHAKES)));
+  }
+
+  /**
+   * From now on, {@linkplain Route#isUrgent urgent dials} pass any crowd that waits for a
+   * handshake. While descriptors are short the crowd stays with the kernel, where nobody can pass
+   * it. Once only.
+   */
+  public void letUrgentDialsPass() {
+    stacksHellos = true;
+    UnprovenSockets sockets = listener.pipeline().get(UnprovenSockets.class);
+    DefaultMaxMessagesRecvByteBufAllocator accepts = listener.config().getRecvByteBufAllocator();
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                accepts.maxMessagesPerRead(
+                    sockets.hasRoomFor(2 * ACCEPTS_AT_A_TIME) ? ACCEPTS_AT_A_TIME : 1);
+                context.fireChannelReadComplete();
+              }
+            });
   }
 
   public int port() {

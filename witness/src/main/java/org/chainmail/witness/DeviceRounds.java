@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -102,6 +103,8 @@ final class DeviceRounds {
   private long answeringLinks;
   private int lastSession;
   private long ticks;
+  private long startedNanos;
+  private long turnsTaken;
   private long warnAgainAtTick;
   private int reportsThisSecond;
   private int backlogLeft;
@@ -132,6 +135,7 @@ final class DeviceRounds {
   /** Links to every partition's owner, this process included, and starts the rounds. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the event loop.
   void start() {
+    startedNanos = loop.ticker().nanoTime();
     loop.scheduleAtFixedRate(this::tick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
@@ -387,7 +391,22 @@ final class DeviceRounds {
     }
   }
 
-  private void tick() {
+  /**
+   * By the clock. A busy loop runs one tick each time that it comes round, so a round that counted
+   * ticks would take a hundred times as long as the loop does.
+   */
+  private void takeTurns() {
+    long dueTurns = (loop.ticker().nanoTime() - startedNanos) / TICK.toNanos() + 1;
+    turnsTaken = Math.max(turnsTaken, dueTurns - turns.size());
+    while (turnsTaken < dueTurns) {
+      Collection<DeviceSession> due = turns.get((int) (turnsTaken++ % turns.size())).sessions();
+      due.forEach(DeviceSession::onTurn);
+      bulletins.increment(due.size());
+    }
+  }
+
+  @VisibleForTesting
+  void tick() {
     try {
       if (ticks % TICKS_PER_SECOND == 0) {
         int quiet =
@@ -412,9 +431,8 @@ final class DeviceRounds {
       naps.expire(loop.ticker().nanoTime());
       routes.reroute();
       reachesAll = routes.ownership().isListed() && routes.reachAll();
-      Collection<DeviceSession> due = turns.get((int) (ticks++ % turns.size())).sessions();
-      due.forEach(DeviceSession::onTurn);
-      bulletins.increment(due.size());
+      ticks++;
+      takeTurns();
     } catch (RuntimeException e) {
       LOG.error("A round failed", e); // Thrown, it would silently end all later rounds.
     }

@@ -158,7 +158,9 @@ public final class Witness implements AutoCloseable {
       release();
       throw e;
     }
-    server.letUrgentDialsPass();
+    // Devices that hear nothing dial elsewhere, so a crowd that starved these loops would grow.
+    List<Pulse> serving = List.of(new Pulse(sockets.next()), new Pulse(owner.next()));
+    server.letUrgentDialsPass(() -> serving.stream().allMatch(Pulse::isPrompt));
     service.start();
     var _ =
         disk.scheduleWithFixedDelay(

@@ -77,6 +77,23 @@ class DeviceRoundsTest {
   }
 
   @Test
+  void everyDeviceHearsOnceARoundThoughTheLoopComesRoundOnlyOnceASecond() {
+    clock.freezeTime();
+    rounds.start();
+    List<EmbeddedChannel> crowd = connect(0, 300);
+    passASecond();
+    crowd.forEach(EmbeddedChannel::releaseOutbound);
+
+    for (int second = 0; second < WitnessConfig.LONGEST_ROUND.toSeconds(); second++) {
+      clock.advanceTimeBy(1, TimeUnit.SECONDS);
+      rounds.tick();
+      sockets.forEach(EmbeddedChannel::runPendingTasks);
+    }
+
+    assertThat(crowd).noneMatch(it -> it.outboundMessages().isEmpty());
+  }
+
+  @Test
   void inACrowdADeviceWithARemovalIsGreetedAtOnce() {
     clock.freezeTime();
     rounds.start();

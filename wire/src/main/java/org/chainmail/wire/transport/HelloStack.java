@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Holds sockets at their first bytes, and begins only a few handshakes in each turn of an event
@@ -27,13 +28,19 @@ final class HelloStack {
   /** More than any hello. Nothing else is sent before the server has answered. */
   private static final int MOST_HELD_BYTES = 4096;
 
+  private static final long RETRY_MICROS = 10_000;
+
   private final EventLoop loop;
+  private final BooleanSupplier hasRoom;
   private final ByteBuf urgent = Unpooled.wrappedBuffer(URGENT.getBytes(StandardCharsets.US_ASCII));
   private final SequencedSet<ChannelHandlerContext> waiting = new LinkedHashSet<>();
   private int begunThisTurn;
+  private boolean turnIsDue;
 
-  HelloStack(EventLoop loop) {
+  /** Only urgent handshakes begin while there is no room, so that those who are in are served. */
+  HelloStack(EventLoop loop, BooleanSupplier hasRoom) {
     this.loop = loop;
+    this.hasRoom = hasRoom;
   }
 
   /** Goes next to the socket. It passes on what it holds when it leaves the pipeline. */
@@ -45,10 +52,9 @@ final class HelloStack {
           in.skipBytes(in.readableBytes());
         } else if (in.readableBytes() > MOST_HELD_BYTES || ByteBufUtil.indexOf(urgent, in) >= 0) {
           context.pipeline().remove(this);
-        } else if (begunThisTurn < PER_TURN) {
-          begin(context);
         } else {
           waiting.add(context);
+          beginSome();
         }
       }
 
@@ -59,21 +65,26 @@ final class HelloStack {
     };
   }
 
-  private void begin(ChannelHandlerContext context) {
-    if (begunThisTurn++ == 0) {
-      // Scheduled, so that the loop first serves its sockets.
-      var _ = loop.schedule(this::nextTurn, 100, TimeUnit.MICROSECONDS);
+  private void beginSome() {
+    while (begunThisTurn < PER_TURN && !waiting.isEmpty() && hasRoom.getAsBoolean()) {
+      ChannelHandlerContext newest = waiting.removeLast();
+      if (newest.channel().isActive()) {
+        begunThisTurn++;
+        newest.pipeline().remove(newest.handler());
+      }
     }
-    context.pipeline().remove(context.handler());
+    if (!turnIsDue && (begunThisTurn > 0 || !waiting.isEmpty())) {
+      turnIsDue = true;
+      // Scheduled, so that the loop first serves its sockets.
+      var _ =
+          loop.schedule(
+              this::nextTurn, begunThisTurn > 0 ? 100 : RETRY_MICROS, TimeUnit.MICROSECONDS);
+    }
   }
 
   private void nextTurn() {
+    turnIsDue = false;
     begunThisTurn = 0;
-    while (begunThisTurn < PER_TURN && !waiting.isEmpty()) {
-      ChannelHandlerContext newest = waiting.removeLast();
-      if (newest.channel().isActive()) {
-        begin(newest);
-      }
-    }
+    beginSome();
   }
 }

@@ -22,6 +22,7 @@ import org.chainmail.frames.channel.Greeting;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.TlsCredentials;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts WebSockets from peers that prove a certified key, and hands them to a gate. */
 public final class WebSocketServer implements AutoCloseable {
@@ -31,7 +32,7 @@ public final class WebSocketServer implements AutoCloseable {
   private static final int ACCEPTS_AT_A_TIME = 256;
 
   private final Map<EventLoop, HelloStack> hellos = new ConcurrentHashMap<>();
-  private volatile boolean stacksHellos;
+  private volatile @Nullable BooleanSupplier roomForHellos;
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -73,8 +74,11 @@ public final class WebSocketServer implements AutoCloseable {
               var _ = channel.close();
               return;
             }
-            if (stacksHellos) {
-              HelloStack stack = hellos.computeIfAbsent(channel.eventLoop(), HelloStack::new);
+            BooleanSupplier hasRoom = roomForHellos;
+            if (hasRoom != null) {
+              HelloStack stack =
+                  hellos.computeIfAbsent(
+                      channel.eventLoop(), loop -> new HelloStack(loop, hasRoom));
               channel.pipeline().addLast(stack.newHolder());
             }
             channel.pipeline().addLast(new TlsChoice(tls, forBrowsers));
@@ -140,8 +144,8 @@ public final class WebSocketServer implements AutoCloseable {
    * handshake. While descriptors are short the crowd stays with the kernel, where nobody can pass
    * it. Once only.
    */
-  public void letUrgentDialsPass() {
-    stacksHellos = true;
+  public void letUrgentDialsPass(BooleanSupplier hasRoomForOthers) {
+    roomForHellos = hasRoomForOthers;
     UnprovenSockets sockets = listener.pipeline().get(UnprovenSockets.class);
     DefaultMaxMessagesRecvByteBufAllocator accepts = listener.config().getRecvByteBufAllocator();
     listener

@@ -22,7 +22,8 @@ class HelloStackTest {
   private final TrustAnchor anchor = Issuer.generate().anchor();
   private final byte[] ordinary = helloOf(Tls.client(anchor, ServerRole.WITNESS));
   private final EmbeddedChannel thread = new EmbeddedChannel();
-  private final HelloStack stack = new HelloStack(thread.eventLoop());
+  private final HelloStack stack = new HelloStack(thread.eventLoop(), () -> this.hasRoom);
+  private boolean hasRoom = true;
   private List<EmbeddedChannel> crowd = List.of();
 
   @BeforeEach
@@ -43,6 +44,21 @@ class HelloStackTest {
     nextTurn();
     assertThat(begun()).hasSize(13).doesNotContain(12);
     assertThat(bytesOf(crowd.get(4).readInbound())).isEqualTo(ordinary);
+  }
+
+  @Test
+  void whileThereIsNoRoomOnlyUrgentHellosBegin() {
+    hasRoom = false;
+    nextTurn();
+    nextTurn();
+    assertThat(begun()).containsExactly(0, 1, 2, 3);
+    assertThat(dial(ordinary).inboundMessages()).isEmpty();
+    assertThat(dial(helloOf(Tls.urgentClient(anchor, ServerRole.WITNESS))).inboundMessages())
+        .isNotEmpty();
+
+    hasRoom = true;
+    IntStream.range(0, 20).forEach(_ -> nextTurn());
+    assertThat(begun()).hasSize(crowd.size());
   }
 
   @Test

@@ -91,8 +91,8 @@ public final class HeadFindings implements Chains {
   /** As the device closes. */
   public void save() {
     if (progress != null) {
-      heads.rounds().disconnect();
       progress.save();
+      heads.rounds().disconnect();
     }
   }
 

@@ -23,9 +23,6 @@ public final class KeptProgress {
   /** Most programs that run for long are killed, and never close. */
   private static final long SAVING_MILLIS = 10_000;
 
-  /** To report more conversations than this costs more than to have all listed. */
-  private static final int MOST_UNSETTLED = 1024;
-
   private final DeviceStore store;
   private final Reconciler reconciler;
   private final Task saving;
@@ -44,7 +41,7 @@ public final class KeptProgress {
     Progress saved = stored();
     entries
         .grownSince(saved.getEntriesList(), heads)
-        .filter(grown -> grown.size() <= MOST_UNSETTLED)
+        .filter(grown -> grown.size() <= Reconciler.MOST_REPEATED)
         .filter(_ -> saved.getAnnouncements() == announcements)
         .ifPresent(
             grown -> {
@@ -78,7 +75,7 @@ public final class KeptProgress {
   }
 
   private void saveOnceSettled() {
-    if (reconciler.unsettledCount() <= MOST_UNSETTLED) {
+    if (reconciler.unsettledCount() <= Reconciler.MOST_REPEATED) {
       save();
     } else {
       saving.in(SAVING_MILLIS);

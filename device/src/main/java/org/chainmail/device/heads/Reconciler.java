@@ -69,6 +69,9 @@ final class Reconciler {
    */
   private static final int LOOKS_PER_POST = 256;
 
+  /** To report more conversations again costs more than to have all listed. */
+  static final int MOST_REPEATED = 1024;
+
   private record Lag(long index, long dueMillis) {}
 
   private final Chains chains;
@@ -200,9 +203,13 @@ final class Reconciler {
 
   /** All that another process needs to go on, if the reports that are on their way are lost. */
   Progress save() {
-    Progress.Builder progress = Progress.newBuilder().addAllBookmarks(bookmarks);
+    Progress.Builder progress = Progress.newBuilder();
     Map<ConversationId, Notice> unsettled = new HashMap<>(open);
-    unsettled.putAll(unanswered);
+    // A busy witness does not answer what it knew. Without bookmarks, it lists what it holds.
+    if (unanswered.size() <= MOST_REPEATED) {
+      progress.addAllBookmarks(bookmarks);
+      unsettled.putAll(unanswered);
+    }
     unsettled.forEach(
         (conversation, held) ->
             progress.addOpen(held.toBuilder().setConversation(Protos.bytes(conversation))));

@@ -97,6 +97,28 @@ class ReconcilerTest {
   }
 
   @Test
+  void theNextProcessHasAllListedRatherThanRepeatThousandsOfReports() {
+    reconciler.onBulletin(LISTED.toBuilder().addBookmarks(7).build());
+    for (int number = 10; number <= 10 + Reconciler.MOST_REPEATED; number++) {
+      hold(conversation(number));
+      reconciler.advanced(conversation(number), -1);
+    }
+    int reports = 0;
+    while (!reconciler.unsettled().isEmpty()) {
+      reports += reported().size();
+    }
+    assertThat(reports).isGreaterThan(Reconciler.MOST_REPEATED);
+    hold(WARD);
+    reconciler.advanced(WARD, -1);
+
+    Progress saved = reconciler.save();
+    assertThat(saved.getBookmarksList()).isEmpty();
+    assertThat(saved.getOpenList())
+        .extracting(Notice::getConversation)
+        .containsExactly(Protos.bytes(WARD));
+  }
+
+  @Test
   void betweenBulletinsOnlyWhatIsAskedAboutIsReported() {
     reconciler.onBulletin(LISTED);
     assertThat(reported()).isEmpty();

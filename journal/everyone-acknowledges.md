@@ -8,7 +8,7 @@ When all 2,000 members of a ward answer an urgent message, each answer is an ent
 The aim was 100 MB, growing about in line, with each answer still signed, ordered and in the record.
 
 That leaves 25 bytes for each answer at each member, which is less than one hash. So **in any design that meets the aim, most members do not check most answers.** They take somebody's word for the count, or are shown none.
-Today every member checks every answer, and [is told so](../docs/paging.md#an-urgent-message-keeps-calling).
+Today *acknowledged* means, on every device, that it has checked that person's signature.
 
 | Option | At 2,000 | Grows | Why not |
 |---|---|---|---|

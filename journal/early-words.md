@@ -64,6 +64,8 @@ Bytes were not measured. Each witness of the quorum gets each entry once, as a f
 
 ## Not done: a crowd of devices
 
+[A later entry](lodging-beside-a-crowd.md) takes this up.
+
 The aim is that a lodgement's p99 at most doubles while a lost witness's devices dial the others. **It has not been shown.** In the runs above a typical message waited 1.0 to 1.4 ms for the witnesses after its commit, but the script that was to split the p99 by second failed.
 Two more tries ran on an overloaded machine and did not finish. They prove little: while devices connected, the lodgements' thread waited for a processor three to nine times as long as it ran, and G1 paused for up to 75 ms.
 

@@ -92,7 +92,7 @@ A gateway's were the kernel's send 24%, signatures 15%, TLS 14%, and sealing for
 Corretto's AES-GCM sealed a push in 0.86 µs against the JDK's 1.1 to 1.5, with 1.0 KB of garbage against 2.4. It is for Linux only, so it was not taken.
 
 **A process's `write_bytes` overstates its logs.** The kernel counts a whole cached folio for each small write into it. In a file that was zeroed a megabyte at a time, 9 KB appends counted as 741 KB each, and as 13 KB if it was zeroed in pages. Both took the same time to write and sync.
-A store's log wrote 3 MB a second and was charged 74. The disk's own counters were not read.
+A store's log wrote 3 MB a second and was charged 74. [The disk got the same bytes](lodging-beside-a-crowd.md#bytes-that-were-never-written) either way.
 
 ## Noisy hosts on one machine
 

@@ -116,6 +116,14 @@ public interface Cluster extends AutoCloseable {
     sends.run();
   }
 
+  /**
+   * For a device's request, which this very thread writes. A node that forwards often, by this or
+   * by {@link #sendSoon}, has its silence noticed sooner.
+   */
+  default void forwardAtOnce(String node, MessageLite message) {
+    send(node, message);
+  }
+
   /** As {@link #send}, but on a busy link it may wait 2 ms to share a packet. */
   default void sendSoon(String node, MessageLite message) {
     send(node, message);

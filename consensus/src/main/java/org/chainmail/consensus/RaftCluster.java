@@ -238,6 +238,11 @@ public final class RaftCluster implements Cluster {
   }
 
   @Override
+  public void forwardAtOnce(String to, MessageLite message) {
+    ifStarted(links -> links.forwardAtOnce(to, message));
+  }
+
+  @Override
   public void sendSoon(String to, MessageLite message) {
     ifStarted(links -> links.sendSoon(to, message));
   }

@@ -128,6 +128,7 @@ public final class Links implements AutoCloseable {
   private final Queue<Runnable> toSelf = new ConcurrentLinkedQueue<>();
   private final Runnable deliverToSelf = this::deliverToSelf;
   private final Set<String> dialling = new HashSet<>();
+  private final Map<String, Long> metRuns = new HashMap<>();
   private final Map<String, Long> rivals = new HashMap<>();
   private final Map<String, Long> refusedRuns = new HashMap<>();
   private List<NodeLink> beating = List.of();
@@ -205,6 +206,11 @@ public final class Links implements AutoCloseable {
   /** Runs the task, and then writes what it has sent, which spares a thread's waking. */
   public static void writeAfter(Runnable sends) {
     OwnWrites.after(sends);
+  }
+
+  public void forwardAtOnce(String node, MessageLite message) {
+    forwarded.increment();
+    writeAfter(() -> send(node, message));
   }
 
   /**
@@ -447,6 +453,9 @@ public final class Links implements AutoCloseable {
     NodeLink replaced = up.get(link.node());
     if (replaced != null) {
       drop(replaced, "it connected again");
+    }
+    if (!Objects.equals(metRuns.put(link.node(), link.run()), link.run())) {
+      link.suspicion().onFirstMeeting();
     }
     up.put(link.node(), link);
     silentTicks.put(link, 0);

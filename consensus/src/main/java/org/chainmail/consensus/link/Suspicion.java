@@ -2,35 +2,68 @@ package org.chainmail.consensus.link;
 
 /**
  * Notices that a peer which has promised to be heard at every other beat has stopped, long before
- * its link is given up. A suspicion only lets a follower ask for pre-votes, so a wrong one is
- * cheap. It is still rare, since the silence allowed follows the longest that this link has lately
- * shown.
+ * its link is given up. A wrong suspicion costs an election or a takeover, so the silence allowed
+ * follows those that this link has lately shown, and at most doubles with each.
  */
 final class Suspicion {
   static final int BEAT_MILLIS = 20;
 
   private static final int FEWEST_SILENT_BEATS = 4;
+  private static final int SILENCES_WINDOW_BEATS = 10_000 / BEAT_MILLIS;
 
-  /** A silence is remembered for one to two of these. */
-  private static final int WINDOW_BEATS = 10_000 / BEAT_MILLIS;
+  /** Brief, since an election needs both followers, and would wait for either one's bad spell. */
+  private static final int OWN_PAUSES_WINDOW_BEATS = 500 / BEAT_MILLIS;
 
-  /** A link that has shown nothing yet is given the benefit of the doubt for one window. */
+  /** A new link begins as if this node had just paused for so long. */
   private static final int UNPROVEN_BEATS = 10;
 
+  /** The greatest value of the last one to two windows. */
+  private static final class RecentMost {
+    private final int windowBeats;
+    private int beats;
+    private int most;
+    private int mostBefore;
+
+    RecentMost(int windowBeats, int first) {
+      this.windowBeats = windowBeats;
+      most = first;
+    }
+
+    void note(int value) {
+      most = Math.max(most, value);
+    }
+
+    void onBeat() {
+      if (++beats > windowBeats) {
+        beats = 0;
+        mostBefore = most;
+        most = 0;
+      }
+    }
+
+    int get() {
+      return Math.max(most, mostBefore);
+    }
+  }
+
+  private final RecentMost silences = new RecentMost(SILENCES_WINDOW_BEATS, 0);
+  private final RecentMost ownPauses = new RecentMost(OWN_PAUSES_WINDOW_BEATS, UNPROVEN_BEATS);
   private int silentBeats;
-  private int longest;
-  private int longestBefore = UNPROVEN_BEATS;
-  private int windowBeats;
   private volatile boolean suspected;
 
   boolean isSuspected() {
     return suspected;
   }
 
+  /** A process that has never been heard may have just started, and pause until it is warm. */
+  void onFirstMeeting() {
+    silences.note(UNPROVEN_BEATS);
+  }
+
   /** Gives true as a suspicion ends. */
   boolean onHeard() {
     boolean ends = suspected;
-    longest = Math.max(longest, silentBeats);
+    silences.note(silentBeats);
     silentBeats = 0;
     suspected = false;
     return ends;
@@ -43,15 +76,14 @@ final class Suspicion {
    *     node often starves the others
    */
   boolean onBeat(int missedBeats) {
-    if (++windowBeats > WINDOW_BEATS) {
-      windowBeats = 0;
-      longestBefore = longest;
-      longest = 0;
+    silences.onBeat();
+    ownPauses.onBeat();
+    ownPauses.note(missedBeats);
+    if (suspected) {
+      return false;
     }
-    longest = Math.max(longest, missedBeats);
-    int allowed = Math.max(FEWEST_SILENT_BEATS, 2 * Math.max(longest, longestBefore));
-    boolean begins = ++silentBeats > allowed && !suspected;
-    suspected |= begins;
-    return begins;
+    int allowed = Math.max(FEWEST_SILENT_BEATS, 2 * Math.max(silences.get(), ownPauses.get()));
+    suspected = ++silentBeats > allowed;
+    return suspected;
   }
 }

@@ -122,7 +122,7 @@ final class ShardRoute {
   private boolean sendToLeader(PeerMessage.Builder message, boolean atOnce) {
     String node = leader;
     if (node != null && atOnce) {
-      cluster.writeAfter(() -> send(node, message));
+      cluster.forwardAtOnce(node, address(message));
     } else if (node != null) {
       cluster.sendSoon(node, address(message));
     }

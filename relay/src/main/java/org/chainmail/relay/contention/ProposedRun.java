@@ -30,6 +30,7 @@ import org.chainmail.wire.relay.RelayFrame;
  * @param previous the head that they are signed to extend
  * @param frame the same run as it arrived
  * @param check whether its signatures hold, which the gateway has mostly found out already
+ * @param connection differs once its sender is served on another
  * @param answer takes the frames that its sender is owed
  */
 public record ProposedRun(
@@ -37,6 +38,7 @@ public record ProposedRun(
     List<Entry> entries,
     Append frame,
     Predicate<ProposedRun> check,
+    long connection,
     Consumer<RelayFrame> answer) {
   public static final String BAD_SIGNATURE = "an entry has a bad signature for its position";
 
@@ -46,13 +48,14 @@ public record ProposedRun(
   private static final long NANOS_PER_BYTE = 800; // 10 Mbit/s
 
   public static ProposedRun of(
-      Append frame, Predicate<ProposedRun> check, Consumer<RelayFrame> answer) {
+      Append frame, Predicate<ProposedRun> check, long connection, Consumer<RelayFrame> answer) {
     ConversationId conversation = Protos.conversation(frame.getConversation());
     return new ProposedRun(
         Protos.headBefore(frame.getIndex(), frame.getPrevious()),
         Protos.entries(conversation, frame.getEntriesList()),
         frame,
         check,
+        connection,
         answer);
   }
 

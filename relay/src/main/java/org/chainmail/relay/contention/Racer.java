@@ -38,7 +38,12 @@ final class Racer {
   private static final int MOST_OVERTAKEN = 4;
 
   private record Offer(
-      List<Hash> headers, Head head, long atNanos, long deadlineNanos, long backlogNanos) {}
+      List<Hash> headers,
+      Head head,
+      long connection,
+      long atNanos,
+      long deadlineNanos,
+      long backlogNanos) {}
 
   private final TransferAllowance transferAllowance = new TransferAllowance();
   final UserId user;
@@ -66,9 +71,13 @@ final class Racer {
     this.user = user;
   }
 
-  /** Whether a run crossed the latest offer on the way, so that the answer is still to come. */
+  /**
+   * Whether a run crossed the latest offer on the way, so that the answer is still to come. None
+   * comes to an offer that went to a connection which the device has left.
+   */
   boolean crossedOffer(ProposedRun run, long nowNanos) {
     if (offer == null
+        || run.connection() != offer.connection
         || run.previous().equals(offer.head)
         || !run.headerDigests().equals(offer.headers)) {
       return false;
@@ -115,7 +124,9 @@ final class Racer {
     if (offer != null) {
       overtaken.add(offer.head);
     }
-    offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos, backlogNanos);
+    offer =
+        new Offer(
+            run.headerDigests(), head, run.connection(), nowNanos, deadlineNanos, backlogNanos);
   }
 
   void onMiss(boolean inSlowTurn, long nowNanos) {

@@ -37,6 +37,11 @@ record Caller(
     };
   }
 
+  /** Tells one device's connections apart. */
+  long connection() {
+    return Long.reverse(gateway.hashCode()) ^ session;
+  }
+
   UserId user() {
     return device.subject();
   }

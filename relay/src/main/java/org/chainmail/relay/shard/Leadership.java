@@ -152,6 +152,7 @@ final class Leadership {
             caller.unchecked()
                 ? run -> ProposedRun.isAuthentic(run.previous(), run.entries(), services.trust())
                 : ProposedRun.CHECKED,
+            caller.connection(),
             caller::answer,
             first -> repeat(caller, first));
       } else if (frame.hasPutChunk() || frame.hasGetChunk()) {
@@ -500,7 +501,7 @@ final class Leadership {
 
   private RelayFrame requireLanded(List<Append> runs) {
     for (Append frame : runs) {
-      ProposedRun run = ProposedRun.of(frame, ProposedRun.CHECKED, _ -> {});
+      ProposedRun run = ProposedRun.of(frame, ProposedRun.CHECKED, 0, _ -> {});
       Head head = run.previous();
       for (Entry entry : run.entries()) {
         head = entry.headAfter(head);

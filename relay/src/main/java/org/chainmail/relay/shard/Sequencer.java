@@ -175,12 +175,13 @@ final class Sequencer {
   void append(
       Append frame,
       Predicate<ProposedRun> check,
+      long connection,
       Consumer<RelayFrame> answer,
       Consumer<Header> onRepeat) {
     enqueue(
         frame.getSerializedSize(),
         frame,
-        () -> route(ProposedRun.of(frame, check, answer), onRepeat));
+        () -> route(ProposedRun.of(frame, check, connection, answer), onRepeat));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.chainmail.protocol.Limits;
 import org.chainmail.relay.contention.SimulatedWard.Habits;
 import org.chainmail.relay.contention.SimulatedWard.Member;
@@ -55,6 +56,20 @@ class ContentionTest {
     ward.runFor(20);
     assertThat(ward.state().head().index()).isEqualTo(300);
     assertThat(quantileMs(racers, 1)).isLessThan(1.2 * 300 * millisEach + 60);
+  }
+
+  /** The ward's devices have no timer, so one whose repeat got no answer would never be saved. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 10, 15, 20, 25, 30, 35, 40, 50})
+  void racersThatChangeConnectionAreOfferedTheirPlacesAgain(int afterMs) {
+    var ward = new SimulatedWard(afterMs);
+    List<Member> racers = ward.members.subList(0, 300);
+    racers.forEach(Member::send);
+    ward.runFor(afterMs / 1e3);
+    IntStream.range(0, 50).forEach(i -> racers.get(6 * i).changeConnection());
+    ward.runFor(1);
+    assertThat(ward.state().head().index()).isEqualTo(300);
+    assertThat(quantileMs(racers, 1)).isLessThan(150);
   }
 
   @Test

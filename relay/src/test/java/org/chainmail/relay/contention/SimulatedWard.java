@@ -51,6 +51,8 @@ final class SimulatedWard implements Tail {
     /** How long each delivery keeps its link busy. */
     double deliveryMs;
 
+    private long connection;
+    private Head signedAfter = Head.NONE;
     private long downloadedAt;
     private boolean insists;
     int signatures;
@@ -135,6 +137,8 @@ final class SimulatedWard implements Tail {
 
     private void sign(Head previous) {
       signatures++;
+      long sentOn = connection;
+      signedAfter = previous;
       Append frame =
           Append.newBuilder()
               .setConversation(Protos.bytes(state.conversation()))
@@ -147,11 +151,26 @@ final class SimulatedWard implements Tail {
               Stream.concat(Stream.of(entry), rest.stream()).toList(),
               frame,
               ProposedRun.CHECKED,
-              answer -> after(queueing() + downloading() + trip(), () -> hear(answer)));
+              sentOn,
+              answer -> after(queueing() + downloading() + trip(), () -> hear(answer, sentOn)));
       after(trip(), () -> inbox.add(run));
     }
 
-    private void hear(RelayFrame answer) {
+    /**
+     * As a real device does when another gateway takes it over. What is on its way here is lost.
+     */
+    void changeConnection() {
+      connection++;
+      if (entry != null) {
+        Head head = delivered.floorEntry(now - oneWay()).getValue().head();
+        sign(signedAfter.index() > head.index() ? signedAfter : head);
+      }
+    }
+
+    private void hear(RelayFrame answer, long sentOn) {
+      if (sentOn != connection) {
+        return;
+      }
       if (answer.hasRejected() && again != null) {
         again.run();
       } else if (answer.hasRejected()) {

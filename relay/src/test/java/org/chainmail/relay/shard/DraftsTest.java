@@ -182,7 +182,7 @@ class DraftsTest implements Replica {
     assertThat(reason).isEqualTo(Failure.Reason.FILE_GONE);
 
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, 0, answers::add, _ -> {});
     commit(proposals.take());
     assertThat(store.chain(id).state().head().index()).isOne();
     assertThat(holds(PHOTO)).isTrue();
@@ -199,7 +199,7 @@ class DraftsTest implements Replica {
     while (!next.isDone()) {
       CompletableFuture<RelayFrame> busy = new CompletableFuture<>();
       sequencer.append(
-          citing("alice", PHOTO), ProposedRun.CHECKED, busy::complete, _ -> busy.complete(null));
+          citing("alice", PHOTO), ProposedRun.CHECKED, 0, busy::complete, _ -> busy.complete(null));
       CompletableFuture.anyOf(busy, next).get();
     }
     assertThat(next.get().command.getOperations(0).hasAppend()).isTrue();
@@ -208,7 +208,7 @@ class DraftsTest implements Replica {
   @Test
   void nothingIsDiscardedWhileARunIsUnderWay() throws Exception {
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, 0, answers::add, _ -> {});
     proposals.take();
     assertThat(isProposed(expired())).isFalse();
   }
@@ -236,7 +236,7 @@ class DraftsTest implements Replica {
     assertThat(holds(PHOTO)).isTrue();
     assertThat(rejectionOf(citing("bob", PHOTO))).isEqualTo(Failure.Reason.FILE_GONE);
 
-    sequencer.append(citing("bob", "cited again"), ProposedRun.CHECKED, answers::add, _ -> {});
+    sequencer.append(citing("bob", "cited again"), ProposedRun.CHECKED, 0, answers::add, _ -> {});
     assertThat(proposals.take().command.getOperations(0).hasAppend()).isTrue();
   }
 
@@ -296,7 +296,7 @@ class DraftsTest implements Replica {
   }
 
   private Failure.Reason rejectionOf(Append run) throws InterruptedException {
-    sequencer.append(run, ProposedRun.CHECKED, answers::add, _ -> {});
+    sequencer.append(run, ProposedRun.CHECKED, 0, answers::add, _ -> {});
     return answers.take().getRejected().getFailure().getReason();
   }
 

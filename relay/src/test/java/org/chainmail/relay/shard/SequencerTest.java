@@ -163,7 +163,7 @@ class SequencerTest {
       try (store;
           follower) {
         sequencer.append(
-            STAFF.run(Head.NONE, FOUNDING).build(), ProposedRun.CHECKED, _ -> {}, _ -> {});
+            STAFF.run(Head.NONE, FOUNDING).build(), ProposedRun.CHECKED, 0, _ -> {}, _ -> {});
         scheduler.runFor(Duration.ofSeconds(1));
         RACERS.forEach(racer -> insist(STAFF.message(racer, state(), "give dose")));
         scheduler.runFor(Duration.ofSeconds(20));
@@ -175,14 +175,14 @@ class SequencerTest {
     /** Gives the answers that come before an offer lapses. */
     List<RelayFrame> send(Append.Builder run) {
       List<RelayFrame> answers = new ArrayList<>();
-      sequencer.append(run.build(), ProposedRun.CHECKED, answers::add, _ -> {});
+      sequencer.append(run.build(), ProposedRun.CHECKED, 0, answers::add, _ -> {});
       scheduler.runFor(Duration.ofMillis(30));
       return answers;
     }
 
     List<RelayFrame> hurry(Append.Builder run) {
       List<RelayFrame> answers = new ArrayList<>();
-      sequencer.append(run.build(), ProposedRun.CHECKED, answers::add, _ -> {});
+      sequencer.append(run.build(), ProposedRun.CHECKED, 0, answers::add, _ -> {});
       sequencer.hurry();
       scheduler.runFor(Duration.ZERO);
       return answers;
@@ -207,7 +207,7 @@ class SequencerTest {
       Predicate<ProposedRun> check = _ -> !forgers.contains(entry.sender().subject().name());
       scheduler.after(
           scheduler.random().nextLong(10 * MILLISECOND, 30 * MILLISECOND),
-          () -> sequencer.append(STAFF.run(previous, entry).build(), check, hear, _ -> {}));
+          () -> sequencer.append(STAFF.run(previous, entry).build(), check, 0, hear, _ -> {}));
     }
 
     private ChainState state() {

@@ -47,7 +47,7 @@ final class InstallCommands {
       List<Path> changed = GeneratedFiles.write(cluster);
       if (!changed.isEmpty()) {
         tell(
-            "These have changed. Copy each to its host, and restart one server at a time:\n  "
+            "These have changed. Copy each to its host, and restart what reads it, one at a time:\n  "
                 + changed.stream().map(Path::toString).collect(joining("\n  ")));
       }
     }
@@ -67,8 +67,8 @@ final class InstallCommands {
     @Override
     public Integer call() throws IOException {
       ClusterFile cluster = ClusterFile.load(file);
-      List<String> risks = nameRisks(cluster);
       generate(cluster);
+      List<String> risks = nameRisks(cluster);
       Path folder = file.resolveSibling(GeneratedFiles.FOLDER);
       print(
           "The settings of %d servers are in %s.".formatted(cluster.hosts().size(), folder),
@@ -123,8 +123,8 @@ final class InstallCommands {
     public Integer call() throws IOException, InterruptedException {
       ClusterFile cluster = ClusterFile.load(file);
       List<Host> again = rejoining.stream().map(cluster::named).toList();
-      List<String> risks = nameRisks(cluster);
       generate(cluster);
+      List<String> risks = nameRisks(cluster);
       Path keys = safe == null ? file.resolveSibling("safe") : safe;
       if (!Identity.existsIn(cluster.identity())) {
         requireFitToCreate(cluster, risks);
@@ -140,7 +140,6 @@ final class InstallCommands {
           tell("Not done yet. Run 'chainmail cluster apply' to go on.");
           return Exit.PENDING;
         }
-        rollout.leftToDo().forEach(this::tell);
       }
       print("The cluster is running.", new JsonObject().put("running", true));
       if (Files.exists(key)) {

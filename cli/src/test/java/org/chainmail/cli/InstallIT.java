@@ -52,7 +52,7 @@ class InstallIT {
   @Test
   void aClusterIsInstalledGrownAndRepairedFromItsFile() throws IOException {
     install();
-    ward.type("authority", "invite", "ada", "--config", "cluster.toml").succeeds();
+    ward.type("cluster", "level", "--config", "cluster.toml").succeeds();
     String invitation = ward.type("authority", "invite", "ben").succeeds().out();
     ward.type("enroll", "--invitation", "-", "--home", "ben")
         .input(invitation.getBytes(UTF_8))
@@ -104,7 +104,11 @@ class InstallIT {
     assertThat(applying.succeeds().err())
         .contains("prometheus.yml")
         .doesNotContain("authority.toml");
-    assertThat(ward.type("cluster", "status", "--json").succeeds().line().get("nodes"))
+    assertThat(
+            ward.type("cluster", "status", "--settled=150", "--json")
+                .succeeds()
+                .line()
+                .get("nodes"))
         .hasSize(2)
         .allMatch(node -> node.get("up").asBoolean());
   }

@@ -50,6 +50,7 @@ class ServersTourIT {
         InstallIT.class,
         "cluster generate --config cluster.toml",
         "cluster apply --new --accept-risks --wait 0 --rejoin a2 --safe vault",
+        "cluster level --config cluster.toml",
         "join TOKEN --dir n1 --no-start",
         "node node.toml --check",
         "witness witness.toml --check");

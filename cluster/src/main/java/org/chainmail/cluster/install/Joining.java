@@ -39,7 +39,11 @@ import org.chainmail.wire.identity.TlsKeys;
 /** A host's side of a join: it makes its keys, waits for the operator, and stores the answer. */
 public final class Joining {
   /** Kept beside the settings. It holds the new signing key until the join is done. */
-  private record Progress(Hash hospital, String name, Hash token, Optional<Hash> seed) {}
+  private record Progress(Hash hospital, String name, Hash token, Optional<Hash> seed) {
+    boolean isOfTheServerIn(JoinToken given) {
+      return hospital.equals(given.hospital()) && name.equals(given.name());
+    }
+  }
 
   private final JoinToken token;
   private final Installation here;
@@ -72,7 +76,10 @@ public final class Joining {
     try (ExecutorService acceptor = Executors.newSingleThreadExecutor();
         ServerSocket listener = listen()) {
       Hash seed =
-          earlier.flatMap(Progress::seed).orElseGet(() -> Hash.of(JoinToken.randomSecret()));
+          earlier
+              .filter(it -> it.isOfTheServerIn(token))
+              .flatMap(Progress::seed)
+              .orElseGet(() -> Hash.of(JoinToken.randomSecret()));
       record(Optional.of(seed));
       SigningKey key = new SigningKey(Ed25519.fastest(), seed.bytes());
       acceptor.execute(() -> accept(listener, key));
@@ -108,8 +115,7 @@ public final class Joining {
           Optional.of(
               new Progress(identity.anchor().id(), identity.name(), Hash.ZERO, Optional.empty()));
     }
-    if (held.filter(it -> it.hospital.equals(token.hospital()) && it.name.equals(token.name()))
-        .isEmpty()) {
+    if (held.filter(it -> it.isOfTheServerIn(token)).isEmpty()) {
       throw new ClusterException(
           "This host holds another server, or one of another cluster. To use it as %s, first move away %s."
               .formatted(

@@ -20,6 +20,9 @@ public final class Risks {
   public static List<String> of(ClusterFile cluster) {
     List<String> risks = new ArrayList<>();
     replicas(cluster, risks);
+    if (cluster.all(Kind.WITNESS).isEmpty()) {
+      risks.add("There are no witnesses, so a lying relay may go unnoticed.");
+    }
     majority(cluster.all(Kind.WITNESS), "witnesses", "messages wait", risks);
     majority(cluster.all(Kind.AUTHORITY), "authority's hosts", "the authority is down", risks);
     List<Host> gateways = cluster.all(Kind.NODE).stream().filter(Host::takesDevices).toList();
@@ -58,9 +61,7 @@ public final class Risks {
   }
 
   private static void majority(List<Host> all, String what, String harm, List<String> risks) {
-    if (all.isEmpty()) {
-      risks.add("There are no %s, so a lying relay may go unnoticed.".formatted(what));
-    } else if (all.stream().map(Host::place).distinct().count() < 3) {
+    if (!all.isEmpty() && all.stream().map(Host::place).distinct().count() < 3) {
       risks.add(
           "The %s (%s) are in fewer than three zones. The loss of one zone can mean that %s."
               .formatted(what, names(all), harm));

@@ -22,6 +22,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
+import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.Levels;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -84,7 +85,9 @@ public final class Rollout {
       Map<String, Boolean> runs = new HashMap<>();
       Optional<String> silence = Optional.empty();
       try {
-        authority = Optional.of(connect());
+        authority =
+            Optional.of(
+                AuthorityClient.connect(admin.operator(), cluster.addresses(Kind.AUTHORITY)));
         runs = rollCall(authority.get());
       } catch (IOException e) {
         silence = Optional.of("the authority (%s)".formatted(e.getMessage()));
@@ -105,6 +108,13 @@ public final class Rollout {
       if (awaited.isEmpty() || !isNew()) {
         placeNodes(open.keySet()).ifPresent(awaited::add);
       }
+      if (awaited.isEmpty()) {
+        try {
+          leftToDo(authority.orElseThrow()).forEach(listener::onNews);
+        } catch (IOException | ClusterException e) {
+          awaited.add("an answer (%s)".formatted(e.getMessage()));
+        }
+      }
       return awaited;
     } finally {
       authority.ifPresent(AuthorityClient::close);
@@ -112,27 +122,30 @@ public final class Rollout {
   }
 
   /** Where the running cluster differs from the file in ways that only the operator may mend. */
-  public List<String> leftToDo() throws IOException {
+  private List<String> leftToDo(AuthorityClient authority) throws IOException {
     List<String> left = new ArrayList<>();
     List<String> listed = names(Kind.NODE);
-    admin.status(cluster.addresses(Kind.NODE), STATUS_LIMIT).getNodesList().stream()
+    ClusterStatus status = admin.status(cluster.addresses(Kind.NODE), STATUS_LIMIT);
+    if (MapEdits.found(cluster.init()).getReplicas() > 1
+        && status.getShardsList().stream().allMatch(it -> it.getReplicasCount() == 1)) {
+      left.add("Unsafe: Each shard still has one replica, as when the cluster was created.");
+    }
+    status.getNodesList().stream()
         .map(it -> it.getSpec().getName())
         .filter(name -> !listed.contains(name))
         .map(
             "%1$s is not in the file. To remove it, run 'chainmail cluster drain %1$s'."::formatted)
         .forEach(left::add);
-    try (AuthorityClient authority = connect()) {
-      if (!rollCall(authority).keySet().containsAll(names(Kind.AUTHORITY))) {
-        left.add(
-            "The authority runs on other hosts than the file lists. See docs/authority-hosts.md.");
-      }
-      Enrolled directions = authority.directions();
-      if (!directions.getWitnessesList().equals(addresses(Kind.WITNESS))
-          || !addresses(Kind.NODE).containsAll(directions.getRelaysList())) {
-        left.add(
-            "The authority lists other witnesses or nodes than the file. Copy its new settings from %s/hosts to its hosts, and restart them one at a time."
-                .formatted(GeneratedFiles.FOLDER));
-      }
+    if (!rollCall(authority).keySet().containsAll(names(Kind.AUTHORITY))) {
+      left.add(
+          "The authority runs on other hosts than the file lists. See docs/authority-hosts.md.");
+    }
+    Enrolled directions = authority.directions();
+    if (!directions.getWitnessesList().equals(addresses(Kind.WITNESS))
+        || !addresses(Kind.NODE).containsAll(directions.getRelaysList())) {
+      left.add(
+          "The authority lists other witnesses or nodes than the file. Copy its new settings from %s/hosts to its hosts, and restart them one at a time."
+              .formatted(GeneratedFiles.FOLDER));
     }
     return left;
   }
@@ -143,10 +156,6 @@ public final class Rollout {
 
   private List<String> addresses(Kind kind) {
     return cluster.addresses(kind).stream().map(HostAndPort::toString).toList();
-  }
-
-  private AuthorityClient connect() throws IOException {
-    return AuthorityClient.connect(admin.operator(), cluster.addresses(Kind.AUTHORITY));
   }
 
   private boolean isNew() {
@@ -248,7 +257,10 @@ public final class Rollout {
       status.getNodesList().forEach(it -> mapped.put(it.getSpec().getName(), it));
       for (Host node : cluster.all(Kind.NODE)) {
         NodeStatus known = mapped.getOrDefault(node.name(), NodeStatus.getDefaultInstance());
-        if (!joining.contains(node) && !known.getSpec().equals(node.spec())) {
+        if (joining.contains(node)) {
+          continue;
+        }
+        if (!known.getSpec().equals(node.spec())) {
           return Optional.of(add(node, nodes));
         }
         if (expected.contains(node) && !known.getUp()) {

@@ -86,6 +86,7 @@ public record SystemdService(Kind kind, Path release, Consumer<String> tell)
   public void keepAuthorityKey(byte[] key) throws IOException, InterruptedException {
     String file = SETTINGS + "/authority-key.cred";
     feed(key, "systemd-creds", "encrypt", "--name=authority-key", "-", file);
+    run("chmod", "600", file);
     run("sync", "--file-system", file);
   }
 

@@ -217,6 +217,14 @@ public final class RaftCluster implements Cluster {
             .anyMatch(started.services().reports()::isUnwitnessed);
   }
 
+  /** Empty once each of this node's replicas counts towards its group's majority. */
+  public Optional<String> whyBehind() {
+    ClusterNode started = node;
+    return started == null
+        ? Optional.of("the node is starting")
+        : StatusView.whyBehind(self(), map(), started.services().reports());
+  }
+
   @Override
   public Optional<String> whyHung() {
     return Optional.ofNullable(node).flatMap(ClusterNode::whyHung);

@@ -2,6 +2,7 @@ package org.chainmail.consensus;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -156,6 +157,23 @@ final class StatusView {
                         .distinct()
                         .count()
                     > 1);
+  }
+
+  static Optional<String> whyBehind(String node, ClusterMap map, NodeReports reports) {
+    long behind =
+        map.getGroupsMap().entrySet().stream()
+            .filter(group -> group.getValue().getVotersList().contains(node))
+            .filter(
+                group ->
+                    !reports.serves(node, group.getKey())
+                        || group.getValue().getVotersList().stream()
+                            .anyMatch(
+                                it ->
+                                    reports.of(it, group.getKey()).getShunnedList().contains(node)))
+            .count();
+    return behind == 0
+        ? Optional.empty()
+        : Optional.of("replicas on this node that have yet to catch up: " + behind);
   }
 
   /** Whether each of the chosen nodes has this map, and all its replicas serve. */

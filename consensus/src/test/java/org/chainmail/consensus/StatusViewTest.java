@@ -56,6 +56,28 @@ class StatusViewTest {
     assertThat(StatusView.of("n1", map, reports, _ -> false).getSettled()).isFalse();
   }
 
+  @Test
+  void aNodeIsBehindUntilEachOfItsReplicasCounts() {
+    Placement onBoth = Placement.newBuilder().addVoters("n1").addVoters("n2").build();
+    ClusterMap map =
+        ClusterMap.newBuilder().putGroups(Groups.META, onBoth).putGroups(0, onBoth).build();
+    NodeReports reports = new NodeReports();
+    NodeReport.Builder leader = restored("n1", ReplicaStatus.State.LEADER);
+    reports.put("n1", leader.build());
+
+    reports.put("n2", restored("n2", ReplicaStatus.State.CATCHING_UP).build());
+    assertThat(StatusView.whyBehind("n2", map, reports).orElseThrow()).endsWith(": 2");
+    assertThat(StatusView.whyBehind("n1", map, reports)).isEmpty();
+    assertThat(StatusView.whyBehind("gateway", map, reports)).isEmpty();
+
+    reports.put("n2", restored("n2", ReplicaStatus.State.FOLLOWER).build());
+    assertThat(StatusView.whyBehind("n2", map, reports)).isEmpty();
+
+    ReplicaReport shunning = leader.getReplicasOrThrow(0).toBuilder().addShunned("n2").build();
+    reports.put("n1", leader.putReplicas(0, shunning).build());
+    assertThat(StatusView.whyBehind("n2", map, reports).orElseThrow()).endsWith(": 1");
+  }
+
   private static NodeReport.Builder restored(String node, ReplicaStatus.State state) {
     var replica = ReplicaReport.newBuilder();
     replica.getStatusBuilder().setNode(node).setState(state).setTerm(2_000);

@@ -169,7 +169,7 @@ public final class RelayNode implements AutoCloseable {
                   .whyCannotLodge()
                   .filter(_ -> cluster.hasUnwitnessedShard())
                   .or(gate::whyNotReady);
-      parts.register(Monitor.start(metrics, meters, whyNotReady)::close);
+      parts.register(Monitor.start(metrics, meters, whyNotReady, cluster::whyBehind)::close);
     }
     parts.register(() -> gate.drain().join());
     LOG.info("Node {} listens for devices at {}", identity.name(), address);

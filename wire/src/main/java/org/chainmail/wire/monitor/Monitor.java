@@ -45,8 +45,9 @@ import org.chainmail.wire.transport.Transport;
 
 /**
  * A server's plain HTTP endpoint: {@code /metrics} for Prometheus, {@code /health} (200 while the
- * process answers) and {@code /ready} (200, or 503 and the reason). It shares no thread with the
- * message path, so it answers when that is stuck, and a scrape delays no message.
+ * process answers), {@code /ready} (200, or 503 and the reason) and {@code /caught-up} (likewise,
+ * but only once its replicas count again, so that another server may restart). It shares no thread
+ * with the message path, so it answers when that is stuck, and a scrape delays no message.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The deadline covers a failed write or close.
 public final class Monitor implements AutoCloseable {
@@ -59,6 +60,7 @@ public final class Monitor implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry;
   private final Supplier<Optional<String>> whyNotReady;
+  private final Supplier<Optional<String>> whyBehind;
   private final EventLoopGroup loop = Transport.newGroup("monitor", 1);
 
   /** One at a time, and apart from the loop, so that a slow scrape delays no health check. */
@@ -74,9 +76,13 @@ public final class Monitor implements AutoCloseable {
 
   private int port;
 
-  private Monitor(PrometheusMeterRegistry registry, Supplier<Optional<String>> whyNotReady) {
+  private Monitor(
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> whyNotReady,
+      Supplier<Optional<String>> whyBehind) {
     this.registry = registry;
     this.whyNotReady = whyNotReady;
+    this.whyBehind = whyBehind;
   }
 
   /** A registry that already reports the process's CPU time, memory and descriptors. */
@@ -100,7 +106,7 @@ public final class Monitor implements AutoCloseable {
   }
 
   /**
-   * Starts listening.
+   * Starts listening, for a server that is ready only once it has caught up.
    *
    * @param whyNotReady empty while the server can do its job
    */
@@ -109,16 +115,27 @@ public final class Monitor implements AutoCloseable {
       PrometheusMeterRegistry registry,
       Supplier<Optional<String>> whyNotReady)
       throws IOException {
-    return start(address, registry, whyNotReady, STAY);
+    return start(address, registry, whyNotReady, Optional::empty);
+  }
+
+  /** For a node, which serves devices while its own replicas still catch up. */
+  public static Monitor start(
+      InetSocketAddress address,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> whyNotReady,
+      Supplier<Optional<String>> whyBehind)
+      throws IOException {
+    return start(address, registry, whyNotReady, whyBehind, STAY);
   }
 
   static Monitor start(
       InetSocketAddress address,
       PrometheusMeterRegistry registry,
       Supplier<Optional<String>> whyNotReady,
+      Supplier<Optional<String>> whyBehind,
       Duration stay)
       throws IOException {
-    Monitor monitor = new Monitor(registry, whyNotReady);
+    Monitor monitor = new Monitor(registry, whyNotReady, whyBehind);
     try {
       monitor.listen(address, stay);
     } catch (IOException e) {
@@ -180,12 +197,14 @@ public final class Monitor implements AutoCloseable {
         scrapes.execute(() -> reply(socket, 200, socket.isOpen() ? scrape(names) : ""));
       }
       case "/health" -> reply(socket, 200, "ok\n");
-      case "/ready" -> {
-        Optional<String> problem = whyNotReady.get();
-        reply(socket, problem.isEmpty() ? 200 : 503, problem.orElse("ready") + "\n");
-      }
-      default -> reply(socket, 404, "try /metrics, /health or /ready\n");
+      case "/ready" -> reply(socket, whyNotReady.get());
+      case "/caught-up" -> reply(socket, whyNotReady.get().or(whyBehind));
+      default -> reply(socket, 404, "try /metrics, /health, /ready or /caught-up\n");
     }
+  }
+
+  private static void reply(Channel socket, Optional<String> problem) {
+    reply(socket, problem.isEmpty() ? 200 : 503, problem.orElse("ready") + "\n");
   }
 
   /** {@code ?name=...} reads those metrics only, since some gauges walk a folder. */

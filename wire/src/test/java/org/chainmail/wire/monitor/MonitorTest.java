@@ -32,6 +32,22 @@ class MonitorTest {
   }
 
   @Test
+  void aServerCanBeReadyBeforeItHasCaughtUp() throws Exception {
+    AtomicReference<Optional<String>> problem = new AtomicReference<>(Optional.empty());
+    AtomicReference<Optional<String>> lag = new AtomicReference<>(Optional.of("behind"));
+    try (Monitor monitor =
+        Monitor.start(
+            Transport.address("127.0.0.1", 0), Monitor.newRegistry(), problem::get, lag::get)) {
+      assertThat(get(monitor, "/ready")).isEqualTo("200 ready");
+      assertThat(get(monitor, "/caught-up")).isEqualTo("503 behind");
+      lag.set(Optional.empty());
+      assertThat(get(monitor, "/caught-up")).isEqualTo("200 ready");
+      problem.set(Optional.of("no leader"));
+      assertThat(get(monitor, "/caught-up")).isEqualTo("503 no leader");
+    }
+  }
+
+  @Test
   void silentConnectionsMakeWayForAScrape() throws Exception {
     try (Monitor monitor = start(Duration.ofHours(1));
         Closer sockets = Closer.create()) {
@@ -54,7 +70,11 @@ class MonitorTest {
 
   private static Monitor start(Duration stay) throws IOException {
     return Monitor.start(
-        Transport.address("127.0.0.1", 0), Monitor.newRegistry(), Optional::empty, stay);
+        Transport.address("127.0.0.1", 0),
+        Monitor.newRegistry(),
+        Optional::empty,
+        Optional::empty,
+        stay);
   }
 
   private static Socket connect(Monitor monitor) throws IOException {

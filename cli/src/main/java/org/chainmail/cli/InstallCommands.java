@@ -47,7 +47,9 @@ final class InstallCommands {
       List<Path> changed = GeneratedFiles.write(cluster);
       if (!changed.isEmpty()) {
         tell(
-            "These have changed. Copy each to its host, and restart what reads it, one at a time:\n  "
+            (cluster.image().isPresent()
+                    ? "These have changed. Run 'helm upgrade', as docs/kubernetes.md says:\n  "
+                    : "These have changed. Copy each to its host, and restart what reads it, one at a time:\n  ")
                 + changed.stream().map(Path::toString).collect(joining("\n  ")));
       }
     }

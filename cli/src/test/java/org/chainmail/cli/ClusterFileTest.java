@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
   private static final String NINE =
@@ -35,6 +36,8 @@ class ClusterFileTest {
       n2 = { host = "n2.test", zone = "b" }
       n3 = { host = "n3.test", zone = "c" }
       """;
+
+  private static final String KUBERNETES = "[kubernetes]\nimage = \"chainmail:1\"\n";
 
   @TempDir Path folder;
 
@@ -84,6 +87,37 @@ class ClusterFileTest {
     assertThat(authority.browsers().provider().orElseThrow().clientId())
         .isEqualTo("say \"ü\" \\ \n $1");
     assertThat(generated("prometheus/prometheus.yml")).content().contains("\"[fd00::4]:7402\"");
+  }
+
+  @Test
+  void theChartIsGivenEachServerAndItsSettings() throws IOException {
+    assertThat(generate(NINE)).doesNotContainKey("helm/values.yaml");
+
+    String gateway = "7 = { host = \"g.test\", zone = \"no\", job = \"gateway\", peer_port = 9 }\n";
+    assertThat(generate(NINE + gateway + KUBERNETES).get("helm/values.yaml"))
+        .contains("image: \"chainmail:1\"\nservers:\n  - name: \"a1\"\n    kind: authority\n")
+        .contains("      key = \"/data/authority-key\"\n")
+        .contains(
+            """
+              - name: "7"
+                kind: node
+                job: gateway
+                zone: "no"
+                host: "g.test"
+                port: 7400
+                peerPort: 9
+                metricsPort: 7402
+                settings: |
+            """)
+        .doesNotContain("/var/lib");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"n_4", "n.4", "n-", "node", "n234567890123456789012345678901234567890123"})
+  void aNameThatKubernetesWouldRefuseIsRefusedBeforeItIsCertified(String name) {
+    assertThatThrownBy(() -> generate(NINE + "'" + name + "' = { host = 'x' }\n" + KUBERNETES))
+        .hasMessageContaining("Kubernetes cannot name a server '" + name + "'");
   }
 
   @Test
@@ -148,6 +182,8 @@ class ClusterFileTest {
           "../n4" = { host = "x" }                     | line 13: '../n4' is no name for a server
           n4 = { host = "x", settings = { data = "" } } | line 13: 'data' follows from the rest
           [proxy]                                      | line 13: 'proxy' needs the host
+          [kubernetes]                                 | line 13: 'kubernetes' needs an image
+          [kubernetes]~image = "a b"                   | line 13: 'kubernetes' needs an image
           [settings.node]                              | line 13: 'node' is not a setting
           [settings.nodes]~bakup = "s3://abc"          | line 14: 'bakup' is not a setting
           [settings.witnesses]~round_ms = 1            | line 14: 'round_ms' must be a whole number

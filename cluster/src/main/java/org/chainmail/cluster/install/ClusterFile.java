@@ -27,9 +27,15 @@ import org.chainmail.wire.Settings;
  * @param identity the operator's
  * @param hosts the authority's, the witnesses and the nodes, each in the file's order
  * @param init what creating the cluster would ask for
+ * @param image the container image, if it runs on Kubernetes
  */
 public record ClusterFile(
-    Path file, Path identity, List<Host> hosts, Init init, Optional<Proxy> proxy) {
+    Path file,
+    Path identity,
+    List<Host> hosts,
+    Init init,
+    Optional<Proxy> proxy,
+    Optional<String> image) {
 
   /** The nginx that browsers open. */
   public record Proxy(String host, String resolver) {}
@@ -45,6 +51,8 @@ public record ClusterFile(
 
   private static final Pattern HOST = Pattern.compile("[\\w:][\\w.:-]{0,252}");
 
+  private static final Pattern IMAGE = Pattern.compile("\\w[\\w.:/@-]*");
+
   public static ClusterFile load(Path file) throws IOException {
     Settings all =
         Settings.load(
@@ -57,6 +65,7 @@ public record ClusterFile(
             "witnesses",
             "nodes",
             "proxy",
+            "kubernetes",
             "settings");
     Settings shared = all.table("settings").allowOnly("authorities", "witnesses", "nodes");
     List<Host> hosts = new ArrayList<>();
@@ -79,7 +88,8 @@ public record ClusterFile(
         all.has("identity")
             ? all.path("identity")
             : file.toAbsolutePath().resolveSibling("operator");
-    return new ClusterFile(file, identity, List.copyOf(hosts), init(all, hosts), proxy(all));
+    return new ClusterFile(
+        file, identity, List.copyOf(hosts), init(all, hosts), proxy(all), image(all));
   }
 
   private static String tableOf(Kind kind) {
@@ -199,6 +209,18 @@ public record ClusterFile(
         new Proxy(
             hostIn(proxy, "host"),
             proxy.has("resolver") ? hostIn(proxy, "resolver") : "127.0.0.53"));
+  }
+
+  private static Optional<String> image(Settings all) throws Settings.Mistake {
+    Settings kubernetes = all.table("kubernetes").allowOnly("image");
+    if (!all.has("kubernetes")) {
+      return Optional.empty();
+    }
+    String image = kubernetes.string("image", "");
+    if (!IMAGE.matcher(image).matches()) {
+      throw all.mistake("kubernetes", "needs an image, as in image = \"example.org/chainmail:1\"");
+    }
+    return Optional.of(image);
   }
 
   public List<Host> all(Kind kind) {

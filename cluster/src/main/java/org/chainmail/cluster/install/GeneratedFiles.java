@@ -16,7 +16,9 @@ import java.util.regex.Matcher;
 import org.chainmail.cluster.Server.Kind;
 import org.chainmail.wire.Settings;
 
-/** Each host's settings and service, and the settings of nginx and Prometheus. None is secret. */
+/**
+ * Each host's settings and service, and the settings of nginx, Prometheus and Helm. None is secret.
+ */
 public final class GeneratedFiles {
   /** Beside the cluster's file. */
   public static final String FOLDER = "generated";
@@ -38,6 +40,9 @@ public final class GeneratedFiles {
     files.put("prometheus/alerts.yml", template("alerts.yml"));
     if (cluster.proxy().isPresent()) {
       files.put("nginx/nginx.conf", nginx(cluster, cluster.proxy().get()));
+    }
+    if (cluster.image().isPresent()) {
+      files.put("helm/values.yaml", HelmValues.of(cluster, cluster.image().get()));
     }
     return files;
   }

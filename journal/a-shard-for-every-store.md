@@ -60,7 +60,7 @@ Such a spell lasts under 10 s, so [the rule for slow nodes](slow-nodes.md) waits
 So about 14 cores do not depend on the messages. We think that most are the 1,000 proposals a second, each of which reaches up to 16 gateways and wakes their loops. 0.2.0 let messages wait longer for each other.
 A gap that grows while the load is low would win much of that back, at 5 to 10 ms for each message. It was not built.
 
-The way from one socket to another still crosses 19 classes that [the architecture](../docs/architecture.md#the-way-of-a-message) names, besides plumbing, against a target of 12. Each has one job, and joining them would have saved no work.
+The way from one socket to another still crosses 19 classes that [the architecture](../docs/architecture.md#the-path-of-a-message) names, besides plumbing, against a target of 12. Each has one job, and joining them would have saved no work.
 
 ## Three hospitals, again not timed
 

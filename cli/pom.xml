@@ -130,6 +130,58 @@
       </plugin>
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <id>stage</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <delete dir="${project.build.directory}/staged"/>
+                <!-- The journal is not released, so a link to it becomes its words and a path. -->
+                <copy todir="${project.build.directory}/staged" encoding="UTF-8">
+                  <fileset dir="${project.basedir}/.." includes="*.md,docs/**/*.md,conformance/**/*.md,known-issues/**/*.md,workloads/**/*.md,deploy/**/*.md,examples/*.md"/>
+                  <filterchain>
+                    <replaceregex pattern="\[([^\[\]]*)\]\((?:\.\./)?(journal\b[^)#]*)[^)]*\)" replace="\1 (`\2`)" flags="g"/>
+                  </filterchain>
+                </copy>
+                <unzip src="${project.build.directory}/chainmail.jar" dest="${project.build.directory}/staged/sbom">
+                  <patternset includes="org/chainmail/web/*.cdx.json"/>
+                  <flattenmapper/>
+                </unzip>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.cyclonedx</groupId>
+        <artifactId>cyclonedx-maven-plugin</artifactId>
+        <version>2.9.3</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>makeBom</goal>
+            </goals>
+            <configuration>
+              <skip>${archive.skip}</skip>
+              <projectType>application</projectType>
+              <includeProvidedScope>false</includeProvidedScope>
+              <outputFormat>json</outputFormat>
+              <outputDirectory>${project.build.directory}/staged/sbom</outputDirectory>
+              <outputName>java.cdx</outputName>
+              <skipAttach>true</skipAttach>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <configuration>

@@ -62,6 +62,7 @@
           <includes>
             <include>org/chainmail/web/site/**</include>
             <include>org/chainmail/web/site-brotli/**</include>
+            <include>org/chainmail/web/*.cdx.json</include>
           </includes>
         </configuration>
       </plugin>
@@ -118,6 +119,22 @@
                 <argument>${project.build.directory}/device.js</argument>
                 <argument>${project.build.outputDirectory}/org/chainmail/web/site</argument>
                 <argument>${site.readable}</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
+            <id>list-components</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>node</executable>
+              <arguments>
+                <argument>src/main/components.js</argument>
+                <argument>${project.build.outputDirectory}/org/chainmail/web/browser.cdx.json</argument>
+                <argument>${project.version}</argument>
+                <argument>${teavm.version}</argument>
               </arguments>
             </configuration>
           </execution>

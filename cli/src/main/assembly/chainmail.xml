@@ -35,11 +35,14 @@
       </includes>
     </fileSet>
     <fileSet>
+      <!-- The manual, and the lists of components. -->
+      <directory>${project.build.directory}/staged</directory>
+      <outputDirectory>.</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
@@ -48,11 +51,11 @@
         <!-- The manual links to these. -->
         <include>conformance/**</include>
         <include>frames/src/main/protobuf/**</include>
-        <include>journal/**</include>
         <include>known-issues/**</include>
         <include>lab/fault-schedule.tsv</include>
       </includes>
       <excludes>
+        <exclude>**/*.md</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/__pycache__/**</exclude>
         <!-- It builds only in a clone. -->

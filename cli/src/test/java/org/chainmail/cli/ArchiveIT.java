@@ -2,6 +2,8 @@ package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,24 +29,58 @@ class ArchiveIT {
   }
 
   @Test
+  void itLeavesOutTheJournalButSaysWhereToLook() {
+    assertThat(RELEASE.resolve("journal")).doesNotExist();
+    assertThat(RELEASE.resolve("docs/contention.md")).content().contains("`journal/contention.md`");
+  }
+
+  @Test
+  void itListsItsComponents() throws IOException {
+    assertThat(components("java"))
+        .anyMatch(it -> it.startsWith("pkg:maven/org.rocksdb/rocksdbjni@"))
+        .noneMatch(it -> it.contains("junit") || it.contains("teavm"));
+    assertThat(components("browser"))
+        .anyMatch(it -> it.startsWith("pkg:npm/%40noble/ciphers@"))
+        .anyMatch(it -> it.startsWith("pkg:maven/org.teavm/teavm-classlib@"))
+        .noneMatch(it -> it.contains("esbuild"));
+  }
+
+  private static List<String> components(String part) throws IOException {
+    JsonNode list =
+        new JsonMapper().readTree(RELEASE.resolve("sbom/" + part + ".cdx.json").toFile());
+    assertThat(list.path("bomFormat").asText()).isEqualTo("CycloneDX");
+    return list.path("components").findValuesAsText("purl");
+  }
+
+  @Test
   void everyLinkLeadsToAFileAndAHeadingInIt() throws IOException {
+    assertThat(deadLinks(RELEASE, Integer.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
+  void soDoesEveryLinkToAndInTheJournal() throws IOException {
+    Path sources = Path.of("..");
+    assertThat(deadLinks(sources, 1)).isEmpty();
+    assertThat(deadLinks(sources.resolve("docs"), 1)).isEmpty();
+    assertThat(deadLinks(sources.resolve("journal"), 2)).isEmpty();
+  }
+
+  private static List<String> deadLinks(Path folder, int depth) throws IOException {
     List<String> dead = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(RELEASE)) {
+    try (Stream<Path> files = Files.walk(folder, depth)) {
       for (Path page : files.filter(it -> it.toString().endsWith(".md")).toList()) {
         for (MatchResult link : LINK.matcher(Files.readString(page)).results().toList()) {
           Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
           // The changelog and the journal name the headings of their day.
           String anchor =
-              page.endsWith("CHANGELOG.md") || page.startsWith(RELEASE.resolve("journal"))
-                  ? ""
-                  : link.group(2);
+              page.endsWith("CHANGELOG.md") || folder.endsWith("journal") ? "" : link.group(2);
           if (!Files.exists(target) || !hasHeading(target, anchor)) {
-            dead.add(RELEASE.relativize(page) + ": " + link.group());
+            dead.add(folder.relativize(page) + ": " + link.group());
           }
         }
       }
     }
-    assertThat(dead).isEmpty();
+    return dead;
   }
 
   /** A heading that comes twice gets a number at its end. */

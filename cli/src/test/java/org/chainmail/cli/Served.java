@@ -52,7 +52,7 @@ final class Served {
   Served(Ward ward, String device, String... options) throws IOException {
     this.ward = ward;
     this.device = device;
-    int port = Ports.freeBlock(1);
+    int port = Ports.free();
     url = "http://localhost:" + port;
     tokens = Files.writeString(ward.home(device + ".tokens"), TOKEN + " read send manage\n");
     words =

@@ -24,7 +24,7 @@ import org.chainmail.wire.Ports;
 
 /** Checks signatures with the library of the specification's own authors. */
 final class WebhookReceiver implements AutoCloseable {
-  private final int port = Ports.freeBlock(1);
+  private final int port = Ports.free();
   private final Path secret;
   private final Queue<JsonNode> taken = new ConcurrentLinkedQueue<>();
   private final Queue<Throwable> faults = new ConcurrentLinkedQueue<>();

@@ -185,8 +185,10 @@ final class Publisher {
 
   private void catchUp() {
     Optional<Stretch> stretch = nextStretch();
-    stretch.ifPresent(it -> withStore.accept(store -> serve(it, store)));
+    stretch.ifPresent(this::serve);
     synchronized (this) {
+      // A busy shard applies more during every stretch, so it must wait for the last one.
+      nextStretch().filter(it -> it.to() == recent.stream().end()).ifPresent(this::serve);
       catchingUp = followers.countBefore(recent.stream().end()) > 0;
       if (catchingUp) {
         catcher.schedule(this::catchUp, stretch.isPresent() ? 0 : FULL_LINK_NANOS);
@@ -203,6 +205,10 @@ final class Publisher {
     long end = recent.stream().end();
     long behind = followers.countBefore(end);
     return followers.nextStretch(end, gateway -> hasRoom(gateway, behind));
+  }
+
+  private void serve(Stretch stretch) {
+    withStore.accept(store -> serve(stretch, store));
   }
 
   private void serve(Stretch stretch, ChainStore store) {

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.frames.HeadDigests;
@@ -34,6 +36,8 @@ import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Resume;
 import org.chainmail.relay.peer.Resumed;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.ParsedCommand;
+import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.RelayFrame;
@@ -154,6 +158,55 @@ class StreamTest implements Replica {
     scheduler.runFor(Duration.ofMillis(20));
 
     assertThat(pushedTo.getFirst()).isNotEmpty().isEqualTo(log.headsOf(USERS.getFirst()));
+  }
+
+  @Test
+  void aGatewayComesLevelThoughACommandIsAppliedDuringEveryStretch() throws IOException {
+    start(1, PLENTY);
+    ShardServices services = OverloadTest.servicesOf(cluster(), scheduler, staff);
+    Whereabouts whereabouts = new Whereabouts();
+    var arrived = Presence.Connection.newBuilder().setUser(USERS.getFirst());
+    whereabouts.update("g0", Presence.newBuilder().addArrived(arrived).build());
+    Path own = Files.createDirectory(folder.resolve("busy"));
+    try (ChainStore store = new ChainStore(0, own, new Tuning(64 << 20))) {
+      var busy =
+          new Object() {
+            final Publisher feed =
+                new Publisher(
+                    0,
+                    services,
+                    new Outlet(services.cluster(), StreamTest.this),
+                    whereabouts,
+                    new Recent(services, whereabouts, () -> PLENTY),
+                    scheduler.newWorker("catch-up"),
+                    this::serve);
+            int stretches;
+
+            void serve(Consumer<ChainStore> stretch) {
+              if (!Thread.holdsLock(feed) && ++stretches < 100) {
+                IntStream.range(0, 5).forEach(_ -> apply());
+              }
+              stretch.accept(store);
+            }
+
+            void apply() {
+              try {
+                var command = ParsedCommand.parse(ByteBuffer.wrap(log.nextCommand(false)));
+                var outcome = Transaction.apply(store, ++position, List.of(command), _ -> false);
+                feed.publish(position, outcome, store);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }
+          };
+      IntStream.range(0, 10).forEach(_ -> busy.apply());
+
+      busy.feed.follow("g0", Follow.newBuilder().setAfter(0).build());
+      scheduler.runFor(Duration.ofSeconds(1));
+
+      assertThat(busy.stretches).isOne();
+      assertThat(pushedTo.getFirst()).isNotEmpty().isEqualTo(log.headsOf(USERS.getFirst()));
+    }
   }
 
   /** A push was withheld, or the device holds one that the shard has lost. */

@@ -17,7 +17,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
-import org.chainmail.relay.store.Saved;
 
 /**
  * Who is owed a conversation's pushes. Most recipients are in a few large conversations, whose
@@ -65,12 +64,12 @@ final class Audiences {
     return found;
   }
 
-  /** The members for each run that a follower has copied, with no state decoded. */
-  List<int[]> ofCopied(List<Saved> copied, ChainStore store) {
-    List<ByteBuffer> accesses = new ArrayList<>(copied.size());
-    List<List<UserId>> names = new ArrayList<>(copied.size());
-    for (Saved run : copied) {
-      ByteBuffer access = store.accessOf(run.conversation());
+  /** The present members of each, with no state decoded. */
+  List<int[]> ofStored(List<ConversationId> conversations, ChainStore store) {
+    List<ByteBuffer> accesses = new ArrayList<>(conversations.size());
+    List<List<UserId>> names = new ArrayList<>(conversations.size());
+    for (ConversationId conversation : conversations) {
+      ByteBuffer access = store.accessOf(conversation);
       accesses.add(access);
       names.add(access.remaining() < FEWEST_BYTES ? membersIn(access) : List.of());
     }
@@ -78,9 +77,7 @@ final class Audiences {
     for (int i = 0; i < names.size(); i++) {
       if (names.get(i).isEmpty()) {
         ByteBuffer access = accesses.get(i);
-        found.set(
-            i,
-            recall(copied.get(i).conversation(), access, access::equals, () -> membersIn(access)));
+        found.set(i, recall(conversations.get(i), access, access::equals, () -> membersIn(access)));
       }
     }
     return found;

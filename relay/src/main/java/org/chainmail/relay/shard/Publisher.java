@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -218,13 +219,15 @@ final class Publisher {
     List<int[]> recipients = new ArrayList<>();
     long next = stretch.from();
     long bytes = 0;
-    for (Change change : recent.stream().slice(stretch.from(), stretch.to())) {
+    List<Change> changes = recent.stream().slice(stretch.from(), stretch.to());
+    // Not the changes' own lists, which lack those who first came online after them.
+    Iterator<int[]> owed = recent.recipientsNow(changes, store).iterator();
+    for (Change change : changes) {
       if (change.number != next || bytes >= STRETCH_BYTES) {
         break;
       }
       next++;
-      // Not the change's own list, which lacks those who first came online after it.
-      int[] users = recent.recipientsNow(change, store);
+      int[] users = owed.next();
       if (Arrays.stream(users).anyMatch(user -> whereabouts.isOnAny(user, gateways))) {
         wanted.add(change);
         recipients.add(users);

@@ -1,17 +1,16 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Head;
-import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.Saved;
@@ -30,6 +29,7 @@ final class Recent {
   private final Scheduler scheduler;
   private final Whereabouts whereabouts;
   private final Audiences audiences;
+  private final Audiences presentAudiences;
   private final ShardStream stream;
   private final Trails trails;
   private final PushFrames frames;
@@ -40,6 +40,7 @@ final class Recent {
     scheduler = services.scheduler();
     this.whereabouts = whereabouts;
     audiences = new Audiences(whereabouts);
+    presentAudiences = new Audiences(whereabouts);
     stream = new ShardStream(mostBytes);
     trails = new Trails(stream, whereabouts);
     frames = new PushFrames(services.signer(), mostBytes);
@@ -73,11 +74,20 @@ final class Recent {
     return audiences.ofLanded(landed);
   }
 
-  /** A member who has been removed since is left out, and is owed the removal. */
-  int[] recipientsNow(Change change, ChainStore store) {
-    Set<UserId> owed = new LinkedHashSet<>(Access.membersOf(store.accessOf(change.conversation)));
-    owed.addAll(change.removed);
-    return whereabouts.find(owed);
+  /**
+   * For the thread that serves gateways which are behind. A member who has been removed since is
+   * left out, and is owed the removal.
+   */
+  List<int[]> recipientsNow(List<Change> changes, ChainStore store) {
+    List<int[]> owed =
+        presentAudiences.ofStored(Lists.transform(changes, it -> it.conversation), store);
+    for (int i = 0; i < changes.size(); i++) {
+      if (!changes.get(i).removed.isEmpty()) {
+        int[] all = Ints.concat(owed.get(i), whereabouts.find(changes.get(i).removed));
+        owed.set(i, Arrays.stream(all).distinct().toArray());
+      }
+    }
+    return owed;
   }
 
   /**
@@ -97,7 +107,8 @@ final class Recent {
       all.add(new Addressed(outcome.landed().get(i).saved(), recipients.get(i)));
     }
     // Whoever joined or left later in the same command is among the unsettled.
-    List<int[]> members = audiences.ofCopied(outcome.copied(), store);
+    List<int[]> members =
+        audiences.ofStored(Lists.transform(outcome.copied(), Saved::conversation), store);
     for (int i = 0; i < members.size(); i++) {
       all.add(new Addressed(outcome.copied().get(i), members.get(i)));
     }

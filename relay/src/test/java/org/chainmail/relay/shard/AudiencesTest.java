@@ -76,16 +76,19 @@ class AudiencesTest {
     List<Saved> run = List.of(new Saved(ward.conversation(), 1, 1, List.of(), 0));
     try (ChainStore store = new ChainStore(0, folder.resolve("store"), new Tuning(16 << 20))) {
       apply(store, staff.run(empty.head(), founding));
-      assertThat(audiences.ofCopied(run, store).getFirst()).containsExactly(stays, leaves);
+      assertThat(audiences.ofStored(List.of(run.getFirst().conversation()), store).getFirst())
+          .containsExactly(stays, leaves);
 
       var swap =
           new Control.Members(
               List.of(new UserId("nurse2")), List.of(new Control.Seat(new UserId("porter"), true)));
       apply(store, staff.run(ward.head(), staff.control("nurse0", ward, swap)));
-      assertThat(audiences.ofCopied(run, store).getFirst()).containsExactly(stays);
+      assertThat(audiences.ofStored(List.of(run.getFirst().conversation()), store).getFirst())
+          .containsExactly(stays);
 
       int joins = whereabouts.enrol("porter");
-      assertThat(audiences.ofCopied(run, store).getFirst()).containsExactly(stays, joins);
+      assertThat(audiences.ofStored(List.of(run.getFirst().conversation()), store).getFirst())
+          .containsExactly(stays, joins);
     }
   }
 

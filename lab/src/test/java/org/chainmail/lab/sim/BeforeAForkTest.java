@@ -8,6 +8,8 @@ import java.util.List;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.events.Event;
+import org.chainmail.client.events.Position;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -45,6 +47,9 @@ class BeforeAForkTest extends DisasterWard {
 
     assertThat(wordsOn(nurse)).containsExactly("give 10 mg");
     assertThat(news).isEmpty();
+    Event.Batch events =
+        await(nurse, (core, it) -> core.events().after(Position.START, 9, Duration.ZERO, it));
+    assertThat(events.events()).map(Event::kind).containsExactly(Event.Kind.FORKED);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,40 @@ class EventsTest {
 
     assertThat(site.kinds()).containsExactly(Event.Kind.DELAYED, Event.Kind.MESSAGE);
     assertThat(site.words()).containsExactly("before");
+  }
+
+  @Test
+  void aMessageThatTurnsOutToBeFromARevokedDeviceIsWarnedOfOnce() {
+    Followed site = new Followed(1);
+    SimulatedDevice newcomer = site.enrol("agency");
+    site.settle();
+    Followed.switchOff(site.doctor, site.nurse);
+    site.site.witnesses().forEach(witness -> witness.machine().kill());
+    List<Runnable> undoings = site.cutTheRelayFromTheAuthority();
+    site.sister.revoke();
+    Control.Seat seat = new Control.Seat(newcomer.user(), false);
+    site.change(site.sister, new Control.Members(List.of(), List.of(seat)));
+    site.send(site.sister, "give 50 mg");
+    Followed.switchOff(site.sister);
+    site.drain(newcomer);
+    Message order = site.messages().getFirst();
+    assertThat(order.disowned()).isFalse();
+    site.site.witnesses().forEach(SimulatedWitness::start);
+    site.settle();
+    undoings.forEach(Runnable::run);
+    site.settle();
+    site.doctor.start();
+    site.world.runFor(Duration.ofMinutes(1));
+
+    site.drain(newcomer);
+    Followed.switchOff(newcomer);
+    newcomer.start();
+    site.drain(newcomer);
+
+    assertThat(site.given)
+        .filteredOn(it -> it.kind() == Event.Kind.DISOWNED)
+        .map(it -> it.warning().orElseThrow())
+        .containsExactly("#" + order.index() + ": " + Message.DISOWNED + ".");
   }
 
   @Test

@@ -39,4 +39,11 @@ Three nodes, three witnesses, the bot and the load on one machine of 32 cores, a
 
 With 256 open, the rate is set by the wait for each. `serve` adds a turn on the device's thread to look the key up, and one more row.
 
-At a load of 120, a webhook took a backlog of 50,000 at 1,000 to 2,300 a second once warm. While it also posted each message back, `serve` took 940 and 1,120 sends a second. Neither was timed on a quiet machine.
+The same with a webhook that was posted each message, at a load of 32 to 38, and with nobody else in the conversations:
+
+| | `serve` | `pipe`, following nothing |
+|---|---|---|
+| 256 open, in 20 conversations: warming up, and then twice | 1,932, 2,553 and 2,357 a second | 2,369, 3,513 and 3,814 |
+| One at a time: median and p99, twice | 9.4 and 17.8 ms; 9.5 and 18.6 | 7.9 and 15.8 ms; 8.0 and 17.6 |
+
+The webhook was given 1,000 to 2,800 a second, so it fell behind and then caught up. At a load of 120, `serve` with a webhook took only 940 and 1,120 sends a second, and a lone send took 35 ms, perhaps behind the webhook's backlog. Nothing was timed on a quiet machine.

@@ -1,8 +1,9 @@
 package org.chainmail.device;
 
+import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class EventReader {
   private final Task advance;
   private final Task deadline;
   private final List<Event> events = new ArrayList<>();
-  private final Map<ConversationId, Spans> passed = new HashMap<>();
+  private final Map<ConversationId, Spans> passed = new LinkedHashMap<>();
   private Position at;
   private EventLog.Page page = new EventLog.Page(0, 0, List.of());
   private long bytes;
@@ -163,7 +164,7 @@ final class EventReader {
 
   private void finish() {
     end();
-    result.accept(new Event.Batch(List.copyOf(events), at, Map.copyOf(passed)));
+    result.accept(new Event.Batch(List.copyOf(events), at, ImmutableMap.copyOf(passed)));
   }
 
   private void fail(ChainmailException why) {

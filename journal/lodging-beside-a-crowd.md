@@ -5,6 +5,20 @@
 Nothing that devices do should delay a lodgement: while a lost witness's devices dial the others, its p99 should at most double. [That had never been measured.](early-words.md#not-done-a-crowd-of-devices)
 Witnesses also took far more cores than their target, and were charged 406 MB of writes a second.
 
+## What it is now
+
+**The aim is narrowly missed with G1, and met with either concurrent collector.** `cut-site.json` ran with half its conversations, 2,000 messages a second and `--light`, in one site. Three witnesses had two cores each, and one was killed at 25 s.
+Two clusters shared an idle 32-core machine, three times in turn, and the leader logged each word's wait. Each cell is its p99 in ms: calm, in the 3 s after the kill, and in the 10 s after it.
+
+| | Round 1 | 2 | 3 | Witness cores in round 3 |
+|---|---|---|---|---|
+| Before (`91077ed6`) | 22; 23; 23, spoiled | 46; 30; 33, spoiled | 7.6; 25; 22 | 1.50 |
+| **Now** | 16; 32; 23, spoiled | 7.8; 18; 15 | 7.1; 12; 16 | 1.50 |
+| With Shenandoah | 21; 16; 15, spoiled | 32; 35; 26, spoiled | 6.6; 9.5; 9.6 | 1.56 |
+| With ZGC | 17; 9.0; 9.8, spoiled | 7.9; 8.7; 8.7 | 7.3; 12; 10 | 1.65 |
+
+In the spoiled runs the generator ran seconds late. In round 3 words fell from 217 a second to 172, and lodgements' threads from 0.23 cores to 0.21. While the witness was lost, those waited 0.14 s a second for a core, where they had waited 0.31.
+
 ## What a lodgement waited for
 
 | Cause | How we knew | Now |
@@ -32,7 +46,7 @@ Three witnesses carried a tenth of the hospital side by side with no relay (`Wit
 | Shenandoah | 0.25 | None |
 | ZGC | 0.25 | None |
 
-Shenandoah [cost far more](witness-at-scale.md) with a large table, and ZGC [has done badly](shift-change.md#from-44-cores-to-30) on virtual machines. So G1 stays until one of them has been run at full size.
+Beside a crowd, above, they cost 4 and 10% more. But Shenandoah [cost far more](witness-at-scale.md) with a large table, and ZGC [has done badly](shift-change.md#from-44-cores-to-30) on virtual machines. So G1 stays until one of them has been run at full size.
 
 A keeper's own process would have neither the pauses nor that cost, and could have its own control group. **It was not built, and so not timed.** With no new port, the witness would pass it a node's socket before TLS, by the hello.
 It would also need a way for nodes of 0.6.0 and for systems without epoll, word of revocations and the level, and a life that ends with the witness's in every test that kills or freezes one.
@@ -83,4 +97,7 @@ The kernel's block events were counted for 1,000 synced appends of 9 KB, twice o
 | 16 KB at a time | 35 | 23, and once 32 |
 | **A page at a time** | 23 | 23 |
 
-So it was only accounting. A store's log and the keeper's journal are now zeroed in pages.
+So it was only accounting. A store's log and the keeper's journal are now zeroed in pages. Side by side, stores' logs were then charged 124 MB where they had been charged 2,630.
+
+**Zeroing was not the witnesses' cause.** In round 3 above they were still charged 57 MB a second, against 93. Any large first write does the same: after writes of 256 KB, those of 8 KB were charged 32 times over.
+So the journal now also writes in pages wherever it is new. That has not been measured in a cluster.

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -55,6 +56,7 @@ final class JournalHalf implements Closeable {
   /** Each sync takes one for itself, since a failed write is reported once for each descriptor. */
   private final Queue<FileChannel> toFirst = new ConcurrentLinkedQueue<>();
 
+  private final AtomicLong furthest = new AtomicLong();
   private volatile long zeroedNanos;
 
   JournalHalf(Path folder, String name, long zeroedNanos) throws IOException {
@@ -105,15 +107,18 @@ final class JournalHalf implements Closeable {
   }
 
   void writeAndSync(ByteBuffer batch, long at) throws IOException {
+    long end = at + batch.remaining();
+    // Linux caches in pieces as large as the first writes, and later counts each piece whole.
+    int step = furthest.getAndAccumulate(end, Math::max) < end ? PAGE_BYTES : batch.remaining();
     FileChannel idle = toFirst.poll();
     FileChannel file = idle == null ? FileChannel.open(first, WRITE) : idle;
     try {
-      write(file, batch, at);
+      write(file, batch, at, step);
       file.force(false);
     } finally {
       toFirst.add(file);
     }
-    write(toSecond, batch, at);
+    write(toSecond, batch, at, step);
   }
 
   long zeroedNanos() {
@@ -123,12 +128,8 @@ final class JournalHalf implements Closeable {
   void zero(long nowNanos) throws IOException {
     for (Path copy : List.of(first, second)) {
       try (FileChannel file = FileChannel.open(copy, WRITE)) {
-        long size = file.size();
-        // Linux caches in pieces as large as the writes, and later dirties each piece whole.
-        ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
-        for (long at = 0; at < size; at += PAGE_BYTES) {
-          write(file, page, at);
-        }
+        int size = Math.toIntExact(file.size());
+        write(file, ByteBuffer.allocate(size), 0, PAGE_BYTES);
         if (size > 0) {
           file.force(false);
         }
@@ -137,9 +138,11 @@ final class JournalHalf implements Closeable {
     zeroedNanos = nowNanos;
   }
 
-  private static void write(FileChannel file, ByteBuffer bytes, long at) throws IOException {
-    for (ByteBuffer rest = bytes.slice(); rest.hasRemaining(); ) {
-      file.write(rest, at + rest.position());
+  private static void write(FileChannel file, ByteBuffer bytes, long at, int step)
+      throws IOException {
+    ByteBuffer all = bytes.slice();
+    for (int done = 0; done < all.limit(); ) {
+      done += file.write(all.slice(done, Math.min(step, all.limit() - done)), at + done);
     }
   }
 

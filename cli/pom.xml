@@ -142,6 +142,8 @@
             <configuration>
               <target>
                 <delete dir="${project.build.directory}/staged"/>
+                <!-- The assembly only adds to it, so it would keep what a release no longer has. -->
+                <delete dir="${project.build.directory}/unpacked"/>
                 <!-- The journal is not released, so a link to it becomes its words and a path. -->
                 <copy todir="${project.build.directory}/staged" encoding="UTF-8">
                   <fileset dir="${project.basedir}/.." includes="*.md,docs/**/*.md,conformance/**/*.md,known-issues/**/*.md,workloads/**/*.md,deploy/**/*.md,examples/*.md"/>

@@ -22,6 +22,8 @@ The options that lost were weighed on paper, and not built.
 
 `lab/kubernetes/trial` has the steps, and [the manual](../docs/kubernetes.md#what-was-tested) the result and what was not tried.
 
+**`/caught-up` is needed.** The three nodes were polled ten times a second through the evictions, the roll and a new volume. In 29 samples a node was ready while its replicas had yet to catch up, even with an almost empty store.
+
 **A wrong guess:** that two machines in a zone are enough, one for the relay and one for the witness and the authority. The real scheduler spread the last two over both, and two of three nodes then had nowhere to go. The manual asks for three.
 
 ## The journal leaves the archive

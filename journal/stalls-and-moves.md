@@ -31,6 +31,9 @@ The rest is 0.05 of `short-shift.json` with `--light`, 80 s of peak and four rac
 Switching the moves off was meant to time them, and found two bugs instead. With moves off, [a gateway at ease was never suspected](bugs/bug-gateway-at-ease-was-never-suspected.md).
 With moves on, [a racer that moved lost its offer](bugs/bug-offer-went-to-the-old-connection.md). Both are in every row.
 
+Seed 3 ran once more with both mended and moves on, on another machine, whose cores waited 92 s. Its p99 was 116. Gateways' stalls cost 170, 165, 173, 148, 342 and 142, and the races ended after 718, 212, 317 and 220.
+**A leader's stall cost 579, where it had cost 198.** It had led for 7 s. By the code, a link's allowance ages only while its peer promises beats, so the first link's 400 ms lasts into a new leader's first 10 to 20 s. That is open.
+
 ## Suspicion
 
 An election needs both followers. Each allowed twice the longest pause of *either* end in the last 10 to 20 s, and 400 ms on a new link. So one follower's bad spell, long over, held up the election.
@@ -41,7 +44,7 @@ An election needs both followers. Each allowed twice the longest pause of *eithe
 | Forget every pause sooner | Not tried. A host that pauses every 5 s would cause a takeover each time |
 | **Forget a node's own pauses within a second, and let a peer's silence at most double what is allowed** | Chosen. Successors led after 180, 180, 180 and 280 ms, against 320, 330, 240 and 500 |
 
-The first link to a process keeps its 400 ms for 10 to 20 s, since a new one is cold. That was added after the runs.
+The first link to a process keeps its 400 ms for 10 to 20 s, since a new one is cold. Only the last run had that.
 
 ## Do moves pay?
 

@@ -65,3 +65,61 @@ took that out of the sabotaged relay, but it failed again. The kept records then
 ## A port that was its own lock
 
 `SampleProxyTest` could not bind its name server. `Ports` holds the first UDP port of each block as a lock, and also gave that number out, once in 50 times. It now skips it.
+
+## Output that the applying thread releases
+
+`UnwitnessedLeaderTest` gave the witnesses' answer and at once asserted what had been shown. The test was at fault. The
+applying thread reports a commit before it listens for that answer, so an answer that comes in between is acted on a
+moment later, and still in order. With 100 ms planted between the two, the test failed as it had in the suite. It now waits
+for the same list, and passes with that pause.
+
+## A search with planted pauses
+
+Load alone seldom shows such a race, so we ran the tests under a throwaway Java agent. It did two things:
+
+- It paused a thread for 1 to 25 ms at the start of a task or callback, and after it completed a future, wrote to a socket,
+  a file, a volatile field or a concurrent collection. Each second another eighth of those places was slow (half, for
+  writes to sockets and completions), and no thread slept over a fifth of its time.
+- Whenever the test's own thread was woken, every other thread waited up to 20 ms for it to block again.
+
+The race above then failed in 4 runs of 8. So one clean run of a class leaves an even chance for a race like it, and
+more for a narrower one. The machine's load was 15 to 180 on 32 cores.
+
+| Classes | Pauses in | Runs of a class | Failed |
+|---|---|---|---|
+| 172 that run in one process. One of the two rounds had only the first kind of pause | The test's JVM | 344 | 0 |
+| 91 of `lab`'s clients, fault runs and benchmarks | That and the servers | 91 | 1 |
+| 98 of the browsers and the lying relay | The test's JVM | 103 | 5 |
+| 64 of the commands | That and the servers | 64 | 1 |
+| Those that were new or had just changed, and their neighbours | The test's JVM, and the servers of most | 146 | 2 |
+
+We traced none of those failures to a race:
+
+- `PlantedDelayTest` found the load generator later (884 ms) than the planted sync (830 ms), at a load of 140 and with
+  the agent's pauses in the generator. The report was right. The test needs a machine that keeps up with 100 sends a second.
+- Five classes of the browsers timed out while the whole machine stood still for five minutes. Each passed
+  when run again.
+- `ObjectStorageIT` saved a file while its S3 server should have been frozen. We first suspected that a restored cluster
+  had not yet taken up its bucket, but its map names the bucket from the start. The shell that had started the search
+  ended 7 s before the class did, and the kernel continues the stopped processes of a group that loses its parent. That
+  fits, and we did not reproduce it.
+- Two needed the page, which that build had left out. They pass with it.
+
+Most of the simulation's classes were left out, since a seed decides what they do.
+
+## Ports were running out
+
+`Ports` has 250 blocks, and a JVM holds each that it takes until it ends. The suite's JVMs were used again without limit.
+The 91 classes above took at least 108 blocks, and we estimate 300 for the suite. In a model of its queue, with the
+recorded times varied by a fifth, 175 to 230 were held at the peak. Nothing had failed yet, but a few more clusters would have made
+it depend on which JVMs happened to be ended.
+
+| A JVM is used for | Blocks at the peak, median of the model | JVMs started |
+|---|---|---|
+| Any time | 211 | 334 |
+| 10 minutes | 154 | 348 |
+| 5 minutes (chosen) | 98 | 357 |
+| 200 s | 82 | 376 |
+
+Smaller blocks would leave a cluster no room to grow into. Releasing a block when its cluster closes would take it from
+tests that open the cluster again.

@@ -96,10 +96,7 @@ final class AlertCommand extends SendCommand {
         return Exit.PENDING;
       }
       if (!state.isOpen() && state.stage() != AlertState.Stage.UNDECIDED) {
-        // Those on call may still have to be told.
-        boolean _ =
-            Waiting.until(
-                patience, () -> !device.thread().call(it -> it.alerts().isTellingRoles()).join());
+        awaitTellingRoles(device, patience);
         return Exit.DONE;
       }
       if (lastingTrouble().isPresent()) {
@@ -114,5 +111,12 @@ final class AlertCommand extends SendCommand {
       }
       Thread.sleep(LOOK_AGAIN);
     }
+  }
+
+  /** Those on call may still have to be told. */
+  static void awaitTellingRoles(Device device, Duration patience) {
+    boolean _ =
+        Waiting.until(
+            patience, () -> !device.thread().call(it -> it.alerts().isTellingRoles()).join());
   }
 }

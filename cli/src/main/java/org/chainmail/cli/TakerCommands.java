@@ -37,7 +37,11 @@ final class TakerCommands {
           outcome.map(this::describe).orElse(whilePending()),
           Alerting.json(alert, outcome, user()));
       if (outcome.isEmpty() || outcome.get().stage() == AlertState.Stage.UNDECIDED) {
+        lastingTrouble().ifPresent(this::tell);
         return conclude(conversation, Exit.PENDING);
+      }
+      if (alert.author().equals(user())) {
+        AlertCommand.awaitTellingRoles(device, patience);
       }
       Messages.cautionsAbout(this, device, alert).forEach(this::tell);
       return conclude(conversation, isDone(outcome.get()) ? Exit.DONE : Exit.REFUSED);

@@ -70,6 +70,7 @@ final class PassingOn {
     if (state.terms().role().isEmpty()) {
       return false;
     }
+    state.released().ifPresent(it -> release(it, idOf(alert, state, "released")));
     SendId id = idOf(alert, state, "copy");
     Optional<Place> place = state.copy().or(() -> savedAs(id));
     if (place.isEmpty()) {
@@ -193,10 +194,23 @@ final class PassingOn {
     }
   }
 
+  private void release(AlertState.Released released, SendId id) {
+    Content words =
+        Content.of(
+                "%s no longer has this alert: it is given back to the ward."
+                    .formatted(nameOf(released.user())))
+            .mentioning(List.of(released.user()));
+    messageAt(released.copy()).ifPresent(copy -> reply(copy, words, id));
+  }
+
+  private String nameOf(UserId user) {
+    return parts.loadedColleagues().of(List.of(user)).getFirst().label();
+  }
+
   private String resultOf(AlertState state) {
     return state
         .taker()
-        .map(user -> parts.loadedColleagues().of(List.of(user)).getFirst().label())
+        .map(this::nameOf)
         .map("%s has this alert."::formatted)
         .orElse("I have reached someone else about this alert, so it needs no taker.");
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinceMillis when the present wait for a taker began
  * @param copy the call on its role, if one has been made in that wait
  * @param roleFailed whether its sender's device has tried to make that call, and could not
+ * @param released who was on call and had it, if {@code givenBack} was for them
  */
 public record AlertState(
     Alert terms,
@@ -27,7 +28,8 @@ public record AlertState(
     Optional<Message> givenBack,
     long sinceMillis,
     Optional<Place> copy,
-    boolean roleFailed) {
+    boolean roleFailed,
+    Optional<Released> released) {
 
   public enum Stage {
     CALLING,
@@ -55,6 +57,11 @@ public record AlertState(
       return member.equals(user) || member.equals(remark.author());
     }
   }
+
+  /**
+   * They may be unable to read the ward, so they must be told beside the copy that they answered.
+   */
+  public record Released(UserId user, Place copy) {}
 
   public boolean isOpen() {
     return stage == Stage.CALLING || stage == Stage.PASSED_ON || stage == Stage.PHONE;
@@ -116,7 +123,7 @@ public record AlertState(
   }
 
   AlertState at(Stage other) {
-    return new AlertState(terms, other, taking, givenBack, sinceMillis, copy, roleFailed);
+    return new AlertState(terms, other, taking, givenBack, sinceMillis, copy, roleFailed, released);
   }
 
   /**
@@ -125,7 +132,7 @@ public record AlertState(
    */
   static AlertState of(
       Message alert, Alert terms, List<Message> remarks, long sinceMillis, long nowMillis) {
-    AlertState state = opened(terms, Optional.empty(), sinceMillis);
+    AlertState state = opened(terms, Optional.empty(), sinceMillis, Optional.empty());
     for (Message remark : remarks) {
       state = state.after(remark, remark.author().equals(alert.author()));
     }
@@ -138,9 +145,17 @@ public record AlertState(
             : state.copy.isPresent() ? Stage.PASSED_ON : Stage.CALLING);
   }
 
-  private static AlertState opened(Alert terms, Optional<Message> givenBack, long sinceMillis) {
+  private static AlertState opened(
+      Alert terms, Optional<Message> givenBack, long sinceMillis, Optional<Released> released) {
     return new AlertState(
-        terms, Stage.CALLING, Optional.empty(), givenBack, sinceMillis, Optional.empty(), false);
+        terms,
+        Stage.CALLING,
+        Optional.empty(),
+        givenBack,
+        sinceMillis,
+        Optional.empty(),
+        false,
+        released);
   }
 
   private AlertState after(Message remark, boolean isAuthors) {
@@ -153,7 +168,7 @@ public record AlertState(
               .orElse(this);
       case GIVEN_BACK ->
           taking.filter(it -> it.mayBeUndoneBy(remark.author())).isPresent()
-              ? opened(terms, Optional.of(remark), remark.newsSinceMillis())
+              ? opened(terms, Optional.of(remark), remark.newsSinceMillis(), takerOnCall())
               : this;
       case ESCALATED -> isAuthors && copy.isEmpty() ? passedOn(AlertRemarks.copyIn(said)) : this;
       case ACKNOWLEDGEMENT ->
@@ -164,12 +179,17 @@ public record AlertState(
     };
   }
 
+  private Optional<Released> takerOnCall() {
+    return taking.filter(Taking::isOnCall).flatMap(it -> copy.map(at -> new Released(it.user, at)));
+  }
+
   private AlertState takenAs(Taking first) {
     return new AlertState(
-        terms, Stage.TAKEN, Optional.of(first), givenBack, sinceMillis, copy, roleFailed);
+        terms, Stage.TAKEN, Optional.of(first), givenBack, sinceMillis, copy, roleFailed, released);
   }
 
   private AlertState passedOn(Optional<Place> call) {
-    return new AlertState(terms, stage, taking, givenBack, sinceMillis, call, call.isEmpty());
+    return new AlertState(
+        terms, stage, taking, givenBack, sinceMillis, call, call.isEmpty(), released);
   }
 }

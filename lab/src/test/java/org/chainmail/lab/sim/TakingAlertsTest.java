@@ -169,6 +169,23 @@ class TakingAlertsTest extends AlertedWard {
   }
 
   @Test
+  void whoeverIsOnCallIsToldOnceItIsGivenBackForThem() {
+    Message alert = alert("K 6.4", withRole);
+    world.runFor(PATIENCE);
+    acknowledge(registrar, toTheRole().getFirst());
+
+    giveBack(lab, alert);
+    take(nurse, alert);
+    world.runFor(PATIENCE);
+
+    assertThat(stateOn(lab, alert).taker()).contains(nurse.user());
+    assertThat(toTheRole()).hasSize(3);
+    Message last = toTheRole().getLast();
+    assertThat(words(last)).containsIgnoringCase("registrar").contains("no longer has this alert");
+    assertThat(last.content().orElseThrow().mentioned()).containsExactly(registrar.user());
+  }
+
+  @Test
   void aTakeInTheWardEndsTheCallOnTheRole() {
     Message alert = alert("K 6.4", withRole);
     world.runFor(PATIENCE);

@@ -89,6 +89,7 @@ This index lists the decisions that still hold. Some have been amended in part b
 
 ## Losing a gateway or a site
 
+- [a-site-lost-and-back](a-site-lost-and-back.md): A slow follower still counts, bulletins go by the clock, and a shard waits for a gateway's last stretch.
 - [spare-connections](spare-connections.md): Each device keeps an idle connection to a second gateway.
 - [relieving-gateways](relieving-gateways.md): Gateways with room take devices from slow ones.
 - [reconnecting](reconnecting.md): How one device, and a crowd, reconnect.
@@ -105,6 +106,7 @@ This index lists the decisions that still hold. Some have been amended in part b
 - [uncited-chunks](uncited-chunks.md): Uploads that no message cites are deleted.
 - [files-in-a-bucket](files-in-a-bucket.md): Attachments can go to S3, and bypass the log.
 - [continuous-backup](continuous-backup.md): The backup follows the log.
+- [an-old-store](an-old-store.md): What grows in a store of 20 million entries.
 
 ## Restores
 
@@ -189,6 +191,7 @@ This index lists the decisions that still hold. Some have been amended in part b
 - [load-generator](load-generator.md): The benchmark runs real device code.
 - [trusting-the-bench](trusting-the-bench.md): How the benchmark decides that a message is owed.
 - [hard-cases-on-one-machine](hard-cases-on-one-machine.md): Noisy hosts, slow disks and cut sites are emulated on one machine.
+- [setting-up-and-recipients](setting-up-and-recipients.md): What a large run's set-up costs, and how a store finds a message's recipients.
 - [three-sites](three-sites.md): How distance between sites is emulated.
 
 ## Replaced, or never built

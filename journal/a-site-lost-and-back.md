@@ -125,6 +125,21 @@ While calm, stores took 19.5 cores, gateways 35.5 and witnesses 20.5. After the 
 - Devices stay at the witness that took them in, so two sites carry nearly all of them long after the heal.
 - Each shard of a slow store decides by itself to leave, so two went to one cold store within 300 ms, and came back 12 s later. Run 4 had 19 changes of leader, and run 5 had 11.
 
+## On starved cores the heal is still bad
+
+The hard case `cut-site.json`, with the nodes on ten cores of a quiet 32-core machine. `ac2b86ee`, from before credit, and `613f5f89` took turns. No run had a violation, and the third of the newer build was left out for time.
+
+| | `ac2b86ee` | `613f5f89` |
+|---|---|---|
+| p99 in the cut | 2,012, 573, 1,778 | 1,084, 1,068 |
+| p99 once healed | 5,493, 1,128, 869 | **4,891, 5,493** |
+| Changes of leader | 5, 1, 3 | 5, 4 |
+
+So these fixes did not cure it. The older build healed as badly once, and all three bad heals had four or five changes of leader. That handovers on full cores are the cause is a guess.
+
+Twenty seconds of other workloads ran beside 0.6.0, once each, mostly on a starved host. None that finished had a violation. The incident and `hot-churn.json` passed a limit of 70 s on both builds, and `ward-race.json` on the newer alone.
+`feed-spike.json` had 7,201 against 3,119, in a spoiled pair. Those four must be run again.
+
 ## Wrong guesses
 
 - **"The heal is slow because reads get too little credit."** Nothing in these runs showed that. In run 5, sends waited 0.2 ms at turnstiles even in the slowest 1%.

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.chainmail</groupId>
   <artifactId>chainmail</artifactId>
-  <version>0.7.0-SNAPSHOT</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Chainmail</name>
   <description>End-to-end encrypted chat whose relay cannot reorder, drop, alter or fork a history unnoticed.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.chainmail</groupId>
     <artifactId>chainmail</artifactId>
-    <version>0.7.0-SNAPSHOT</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>chainmail-cli</artifactId>
   <dependencies>

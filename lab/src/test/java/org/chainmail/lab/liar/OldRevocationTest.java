@@ -41,6 +41,7 @@ class OldRevocationTest extends Story {
   void itOpensNoWardThatHeLaterFounds() throws IOException {
     Device laptop = hospital.device("zed");
     awaitRevocation(laptop);
+    get(laptop.catchUp()); // The witness may have told it, and only the relay names the shards.
     bob.suspend();
     laptop.suspend();
     Send founding = get(laptop.found(NewConversation.of("Ward 8", List.of(bob.user()))));

@@ -430,6 +430,7 @@
         <maven.javadoc.skip>true</maven.javadoc.skip>
         <maven.source.skip>true</maven.source.skip>
         <archive.skip>true</archive.skip>
+        <mdep.skip>true</mdep.skip>
       </properties>
     </profile>
     <profile>

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.chainmail.wire.http.WebhookSecret;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each message is saved once, and each event is received, whatever stops meanwhile. */
 @Tag("release")
 class WebhooksIT {
-  private static final String GENERATOR = "org.openapitools:openapi-generator-cli:7.27.0";
-  private static final String ANNOTATIONS = "jakarta.annotation:jakarta.annotation-api:3.0.0";
+  private static final Path JARS =
+      Path.of(System.getProperty("release"), "../../../client-generator").normalize();
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
   private static final int KILLS = 3;
 
@@ -157,25 +155,12 @@ class WebhooksIT {
   }
 
   private Typed startGeneratedClient(String conversation) throws IOException {
-    Stream.of(GENERATOR, ANNOTATIONS)
-        .map(
-            it ->
-                new ProcessBuilder(
-                    "mvn",
-                    "-B",
-                    "-q",
-                    "-N",
-                    "dependency:copy",
-                    "-Dartifact=" + it,
-                    "-DoutputDirectory=" + folder.resolve("jars"),
-                    "-Dmdep.stripVersion"))
-        .forEach(it -> new Typed(it.directory(new File("..")), folder).succeeds());
     Files.writeString(folder.resolve("api.json"), bot.document.toString());
     run(
             JAVA.toString(),
             "-XX:TieredStopAtLevel=1",
             "-jar",
-            "jars/openapi-generator-cli.jar",
+            JARS.resolve("openapi-generator-cli.jar").toString(),
             "generate",
             "--input-spec=api.json",
             "--generator-name=java",
@@ -188,7 +173,7 @@ class WebhooksIT {
         JAVA.toString(),
         "-XX:TieredStopAtLevel=1",
         "-cp",
-        "jars/*",
+        JARS + "/*",
         source.toString(),
         bot.url,
         Served.TOKEN,

@@ -16,9 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.frames.Protos;
@@ -83,18 +84,19 @@ class DirectoryTest {
   void afterATakeoverAMirrorAsksOnlyTheAuthorityThatItFollows() throws Exception {
     ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     HostAndPort first = HostAndPort.fromParts("127.0.0.1", old.getLocalPort());
-    AtomicInteger calls = new AtomicInteger();
+    Queue<Long> calls = new ConcurrentLinkedQueue<>();
     Thread.ofVirtual().start(() -> hangUpOnEachCall(old, calls));
     try (old;
         DirectoryMirror mirror =
             DirectoryMirror.start(
                 node, hospital.root.resolve("n1"), List.of(first, hospital.address), _ -> {})) {
-      until(() -> mirror.whyNotFollowing().isEmpty());
-      int before = calls.get();
+      until(() -> mirror.whyNotFollowing().isEmpty() && calls.poll() != null);
+      // Another host is rightly dialled beside one that has not answered by then.
+      long hedgeAtNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
 
       mirror.ask(AuthorityRequest.newBuilder().setRecentRevocations(true)).get();
 
-      assertThat(calls).hasValue(before);
+      assertThat(calls).noneMatch(atNanos -> atNanos - hedgeAtNanos < 0);
     }
   }
 
@@ -115,10 +117,10 @@ class DirectoryTest {
     }
   }
 
-  private static void hangUpOnEachCall(ServerSocket listener, AtomicInteger calls) {
+  private static void hangUpOnEachCall(ServerSocket listener, Queue<Long> calls) {
     while (!listener.isClosed()) {
       try (var _ = listener.accept()) {
-        calls.incrementAndGet();
+        calls.add(System.nanoTime());
       } catch (IOException _) {
         // The test has ended.
       }

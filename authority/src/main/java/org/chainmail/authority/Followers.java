@@ -105,6 +105,8 @@ final class Followers {
   }
 
   synchronized void awaitAllReach(long offset) throws InterruptedException {
+    // First, since one that hangs up meanwhile is then expected back like the others.
+    awaitOrGiveUp(offset, () -> allThrough >= offset);
     for (Map.Entry<Certificate, Long> absent : Map.copyOf(expectedUntilNanos).entrySet()) {
       var _ =
           await(

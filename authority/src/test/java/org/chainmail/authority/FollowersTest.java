@@ -2,8 +2,12 @@ package org.chainmail.authority;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import org.chainmail.protocol.Role;
+import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
 
 class FollowersTest {
@@ -38,6 +42,26 @@ class FollowersTest {
     followers.awaitPromptOnesReach(5);
 
     assertThat(followers.count()).isEqualTo(1);
+  }
+
+  @Test
+  void aServerThatHangsUpWhileARevocationWaitsIsGivenTimeToComeBack() throws Exception {
+    Caller server = new Caller(Issuer.generate().newIdentity(Role.RELAY, "n1").certificate());
+    copy(server, 1, Duration.ofMillis(5));
+    Stopwatch waited = Stopwatch.createStarted();
+    FutureTask<?> confirmed =
+        new FutureTask<>(
+            () -> {
+              followers.awaitAllReach(2);
+              return null;
+            });
+    Thread revoking = Thread.ofPlatform().start(confirmed);
+    ThreeHosts.until(() -> revoking.getState() == Thread.State.TIMED_WAITING || confirmed.isDone());
+
+    followers.left(server);
+
+    confirmed.get();
+    assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
   }
 
   private void copy(Caller mirror, long offset, Duration takes) {

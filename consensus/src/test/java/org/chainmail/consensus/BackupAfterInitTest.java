@@ -72,7 +72,7 @@ class BackupAfterInitTest {
     commit(40, "obs");
     TestNode second = cluster.nodes.get(1);
     Path newer = backUp(second, "newer");
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.getLast().wipe();
 
     restore(first, backup);
@@ -107,7 +107,7 @@ class BackupAfterInitTest {
     backUpAndBeginAgain(diskHasTheLaterTerm);
     commit(5, "obs");
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     first.restoreDisk(oldDisk);
     cluster.nodes.get(1).wipe();
 
@@ -121,11 +121,11 @@ class BackupAfterInitTest {
     backUpAndBeginAgain(diskHasTheLaterTerm);
     TestWitness witness = new TestWitness();
     cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     commit(5, "obs");
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     List<TestNode> old = cluster.nodes.subList(0, 2);
     for (TestNode node : old) {
       node.restoreDisk(oldDisk);
@@ -140,7 +140,7 @@ class BackupAfterInitTest {
     backUpAndBeginAgain(diskHasTheLaterTerm);
     commit(5, "obs");
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     List<TestNode> old = cluster.nodes.subList(0, 2);
     for (TestNode node : old) {
       node.restoreDisk(oldDisk);
@@ -155,7 +155,7 @@ class BackupAfterInitTest {
     backUpAndBeginAgain(true);
     commit(5, "obs");
     cluster.awaitAgreement(0, cluster.nodes, List.of("obs"));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     first.restoreDisk(oldDisk);
     cluster.nodes.forEach(TestNode::start);
     await().until(() -> cluster.nodes.getLast().status().getShards(0).getDisputed());
@@ -206,7 +206,7 @@ class BackupAfterInitTest {
     create(init);
     commit(20, "stop dose");
     backup = backUp(first, "backup");
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     oldDisk = first.copyDisk();
     for (TestNode node : cluster.nodes) {
       node.wipe();

@@ -87,7 +87,7 @@ class ClosedShardTest {
       var _ = machine.propose("give dose");
       await().until(() -> !machine.leads());
       cluster.commit(0, "stop dose", cluster.without(survivor));
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       // As if it had died before it saw its term end.
       Path shard = survivor.data.resolve("shard-0");
       Disk.write(
@@ -111,7 +111,7 @@ class ClosedShardTest {
       TestNode survivor = cluster.leader(0);
       syncAndThenCommit(cluster, survivor);
       survivor.crash();
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       for (TestNode lost : cluster.without(survivor)) {
         lost.wipe();
       }
@@ -136,7 +136,7 @@ class ClosedShardTest {
       TestNode late = cluster.nodes.getLast();
       cluster.without(late).forEach(this::backUp);
       syncAndThenCommit(cluster, late);
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       for (TestNode node : cluster.without(late)) {
         restore(node);
         node.start();
@@ -161,7 +161,7 @@ class ClosedShardTest {
 
   private TestCluster withWitness() throws IOException {
     TestCluster cluster = new TestCluster(folder, 0).create(3, 1);
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), outside));
     cluster.nodes.forEach(TestNode::start);
     cluster.awaitSettled();
@@ -185,7 +185,7 @@ class ClosedShardTest {
       cluster.commit(0, "stop dose");
       if (restoredBefore) {
         resumed = true;
-        stores.forEach(TestNode::crash);
+        cluster.crashAtOnce(stores);
         for (TestNode store : stores) {
           store.outside = outside;
           Path shard = store.data.resolve("shard-0");
@@ -233,7 +233,7 @@ class ClosedShardTest {
                 cluster.commit(0, "x".repeat(1_000));
                 return !Files.exists(late.data.resolve("shard-0/log/%020d.log".formatted(1)));
               });
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       cluster.nodes.forEach(node -> node.outside = outside);
       for (TestNode node : cluster.without(late)) {
         restore(node);
@@ -256,7 +256,7 @@ class ClosedShardTest {
       TestNode late = cluster.nodes.getLast();
       cluster.without(late).forEach(this::backUp);
       syncAndThenCommit(cluster, late);
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       for (TestNode node : cluster.without(late)) {
         restore(node);
         node.start();
@@ -301,7 +301,7 @@ class ClosedShardTest {
       }
       cluster.commit(0, "first");
       cluster.awaitAgreement(0, cluster.nodes, List.of("first"));
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       for (TestNode node : cluster.without(late)) {
         restore(node);
         node.start();

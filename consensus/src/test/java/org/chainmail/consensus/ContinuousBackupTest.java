@@ -124,7 +124,7 @@ class ContinuousBackupTest {
     commit(2);
     awaitBackup();
     cluster.nodes.forEach(node -> cutOff.add(node.name()));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     List<Bucket.Item> past = bucket.list("shard-0/log/");
     cluster.nodes.forEach(TestNode::start);
     while (cluster.nodes.stream().anyMatch(ContinuousBackupTest::holdsTheStartOfItsLog)) {
@@ -132,7 +132,7 @@ class ContinuousBackupTest {
     }
     cutOff.clear();
     awaitBackup();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
 
     // As from a replica that still had these entries, and got no further.
     long moment = System.currentTimeMillis() + 1;
@@ -159,11 +159,11 @@ class ContinuousBackupTest {
   void norIsWhatAReplicaHasSentSoFarOnItsWayToASnapshot() throws IOException {
     start(WEEK);
     commit(2);
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     commit(20);
     await().until(() -> !bucket.list("shard-0/snapshots/").isEmpty());
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     assertThat(cluster.nodes).allMatch(ContinuousBackupTest::holdsTheStartOfItsLog);
     for (Bucket.Item piece : bucket.list("shard-0/log/")) {
       bucket.delete(piece.key());
@@ -251,7 +251,7 @@ class ContinuousBackupTest {
     start(WEEK);
     commit(3);
     awaitBackup();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     for (Bucket.Item piece : bucket.list("shard-0/log/")) {
       byte[] content = bucket.get(piece.key()).orElseThrow();
       content[content.length / 2] ^= 1;
@@ -353,7 +353,7 @@ class ContinuousBackupTest {
 
   /** On the real bucket, and so it adds a history, which may be the longer. */
   private void rehearseWhileStopped(Random random) throws IOException {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     Map<TestNode, Path> disks = new HashMap<>();
     for (TestNode node : cluster.nodes) {
       disks.put(node, node.copyDisk());
@@ -365,7 +365,7 @@ class ContinuousBackupTest {
       cluster.commit(0, "rehearsed");
     }
     awaitBackup();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     for (TestNode node : cluster.nodes) {
       node.restoreDisk(disks.get(node));
     }
@@ -439,7 +439,7 @@ class ContinuousBackupTest {
     assertThatThrownBy(() -> new StoredBackup(bucket, Choice.NONE).directory())
         .hasMessageContaining("two histories");
     assertThat(new StoredBackup(bucket, LONGEST).directory()).isEqualTo(rehearsed);
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     cluster.awaitSettled();
     await().until(() -> Verdicts.of(cluster.anyUp().status()) == BackupVerdict.BRANCHED);
@@ -495,7 +495,7 @@ class ContinuousBackupTest {
   }
 
   private void loseEveryDisk() throws IOException {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     for (TestNode node : cluster.nodes) {
       node.wipe();
     }

@@ -130,7 +130,7 @@ class EarlyWordsTest {
     keepers.lost = _ -> true;
     restartFrom(disks);
     await().until(() -> cluster.nodes.stream().allMatch(it -> it.commands(0).contains("dose")));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     assertThat(keepers.latest()).isEqualTo(stale);
     keepers.lost = _ -> false;
     startAll();
@@ -180,7 +180,7 @@ class EarlyWordsTest {
     cluster.isolate(survivor);
     keepers.down = Set.of("w1");
     receiptWithNoLaterWord("dose");
-    restarted.forEach(TestNode::crash);
+    cluster.crashAtOnce(restarted);
     keepers.set("w2", Kept.NOTHING);
     keepers.down = Set.of();
     keepers.lost = _ -> false;
@@ -243,7 +243,7 @@ class EarlyWordsTest {
     await().until(() -> keepers.latest().tail().isEmpty());
     Word own = keepers.latest();
     Mark end = own.end();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     Word other = new Word(own.ballot(), new Mark(end.term(), end.index(), 7), List.of());
     TestKeepers.NAMES.forEach(name -> keepers.set(name, new Kept(own.ballot(), other)));
 
@@ -336,7 +336,7 @@ class EarlyWordsTest {
     snapshotLeader();
     receiptWithNoLaterWord("dose");
     killLeader();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     keepers.lost = _ -> false;
     b.wipe();
     c.wipe();
@@ -355,7 +355,7 @@ class EarlyWordsTest {
     killLeader();
     keepers.lost = _ -> false;
     cluster.commit(0, "later");
-    List.of(b, c).forEach(TestNode::crash);
+    cluster.crashAtOnce(List.of(b, c));
     b.wipe();
     c.wipe();
 
@@ -405,7 +405,7 @@ class EarlyWordsTest {
   }
 
   private void restartFrom(Map<TestNode, Path> disks) throws IOException {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.heal();
     for (var disk : disks.entrySet()) {
       disk.getKey().restoreDisk(disk.getValue());

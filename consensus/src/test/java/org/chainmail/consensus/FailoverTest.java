@@ -47,7 +47,7 @@ class FailoverTest {
                   assertThat(cluster.anyUp().cluster.leaderOf(0))
                       .isEqualTo(cluster.leader(0).name()));
 
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       cluster.nodes.forEach(TestNode::start);
       cluster.commit(0, "noted");
       cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose", "give dose", "noted"));

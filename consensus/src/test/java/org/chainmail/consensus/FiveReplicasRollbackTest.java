@@ -40,7 +40,7 @@ class FiveReplicasRollbackTest {
     cluster = new TestCluster(folder, 0).create(5, Init.newBuilder().setShards(1).setReplicas(5));
     TestNode preferred = cluster.leader(0);
     cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     await().until(() -> cluster.leader(0).equals(preferred));
     cluster.commit(0, "admit");
@@ -78,7 +78,7 @@ class FiveReplicasRollbackTest {
         majority.stream().mapToLong(it -> it.machines.get(0).appliedPosition()).max().orElseThrow();
     await().until(() -> furthest().getIndex() >= saved);
 
-    majority.forEach(TestNode::crash);
+    cluster.crashAtOnce(majority);
     old.restoreDisk(copy);
     cluster.heal();
     (runOn ? List.of(old) : rest).forEach(TestNode::start);
@@ -135,7 +135,7 @@ class FiveReplicasRollbackTest {
     survivors.forEach(cluster::isolate);
     witness.answer.complete(true);
     await().until(() -> cluster.findLeader(0, lost).isPresent()); // It shows the order as saved.
-    lost.forEach(TestNode::crash);
+    cluster.crashAtOnce(lost);
     witness.lodge(0, "n9", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
 
     for (TestNode old : lost) {

@@ -62,7 +62,7 @@ class GrowAndRepairTest {
 
       List<TestNode> zone =
           cluster.nodes.stream().filter(node -> node.spec.getZone().equals("zone1")).toList();
-      zone.forEach(TestNode::crash);
+      cluster.crashAtOnce(zone);
       for (int shard = 0; shard < 6; shard++) {
         cluster.commit(shard, "without a zone");
       }
@@ -191,7 +191,7 @@ class GrowAndRepairTest {
           cluster.nodes.stream().filter(node -> Files.exists(node.data.resolve("meta"))).toList();
       List<TestNode> rest = cluster.without(meta.toArray(TestNode[]::new));
       assertThat(rest).allMatch(node -> node.machines.containsKey(1));
-      meta.forEach(TestNode::crash);
+      cluster.crashAtOnce(meta);
 
       cluster.leader(1).crash();
       cluster.commit(1, "still flowing");

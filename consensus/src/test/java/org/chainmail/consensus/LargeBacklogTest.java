@@ -24,7 +24,7 @@ class LargeBacklogTest {
       for (int i = 0; i < 150; i++) {
         cluster.commit(0, "scan " + i + PADDING);
       }
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       cluster.nodes.get(0).wipe();
       cluster.nodes.forEach(TestNode::start);
 

@@ -48,7 +48,7 @@ class PanelTest {
   void twoWaitIfOnlyTheThirdHoldsWhatHadAReceipt() throws IOException {
     Path old = copyOfBWithCDown();
     cluster.commit(0, "stop dose");
-    List.of(a, b).forEach(TestNode::crash);
+    cluster.crashAtOnce(List.of(a, b));
     b.restoreDisk(old);
 
     List.of(b, c).forEach(TestNode::start);

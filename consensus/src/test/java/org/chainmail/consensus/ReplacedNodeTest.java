@@ -77,7 +77,7 @@ class ReplacedNodeTest {
       TestNode ignorant = cluster.nodes.get(1);
       TestNode knowing = cluster.nodes.get(2);
       cluster.commit(0, "admit");
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       Disk.write(
           knowing.data.resolve("runs"),
           KnownRuns.newBuilder().putNewest(skewed.name(), Long.MAX_VALUE / 2).build());

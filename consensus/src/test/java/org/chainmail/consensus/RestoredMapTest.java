@@ -97,7 +97,7 @@ class RestoredMapTest {
     }
     TestNode late = stores.getLast();
     cluster.isolate(late);
-    (keptRunning ? cluster.without(late) : cluster.nodes).forEach(TestNode::crash);
+    cluster.crashAtOnce(keptRunning ? cluster.without(late) : cluster.nodes);
     for (TestNode store : cluster.without(late, gateway)) {
       store.restoreDisk(backups.get(store));
       store.start();
@@ -150,7 +150,7 @@ class RestoredMapTest {
   }
 
   private void restore() throws IOException {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     for (TestNode store : stores) {
       store.restoreDisk(backups.get(store));
     }

@@ -96,7 +96,7 @@ class ReturningReplicaTest {
 
       cluster.awaitAgreement(0, cluster.nodes, commands);
       assertThat(wiped.count("chainmail.snapshots.fetched")).isPositive();
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       cluster.nodes.forEach(TestNode::start);
       cluster.awaitAgreement(0, cluster.nodes, commands);
     }
@@ -248,7 +248,7 @@ class ReturningReplicaTest {
   void shardKnowsThatAMajorityLostTheirDisksAndNeverForgets() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
       cluster.commit(0, "saved");
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       for (TestNode node : cluster.nodes.subList(0, 2)) {
         node.wipe();
       }
@@ -257,7 +257,7 @@ class ReturningReplicaTest {
         assertThat(cluster.leader(0).machines.get(0).replica().mayHaveLostData()).isTrue();
         cluster.awaitSettled();
         assertThat(cluster.nodes).allMatch(node -> node.cluster.mayHaveLostData(0));
-        cluster.nodes.forEach(TestNode::crash);
+        cluster.crashAtOnce(cluster.nodes);
       }
     }
   }

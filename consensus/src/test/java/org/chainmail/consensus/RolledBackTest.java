@@ -40,7 +40,7 @@ class RolledBackTest {
     cluster = new TestCluster(folder, 0).create(3, 1);
     cluster.commit(0, "admit");
     cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
   }
 
   @AfterEach
@@ -54,7 +54,7 @@ class RolledBackTest {
     cluster.nodes.forEach(TestNode::start);
     cluster.commit(0, "stop dose");
     await().until(() -> !witness.lodgedFor(0).isEmpty());
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     assertThat(closedAfterStart()).containsExactly(false);
 
     rollBack(images);
@@ -81,7 +81,7 @@ class RolledBackTest {
     assertThat(cluster.anyUp().command(vouch).getError()).contains("nothing is waiting");
     cluster.commit(0, "give dose");
     cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "give dose"));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     switch (disks) {
       case "old" -> rollBack(images);
       case "empty" -> rest.getFirst().wipe();
@@ -223,7 +223,7 @@ class RolledBackTest {
   @Test
   void oldCopiesFromBeforeTheShardClosedDoNotOpenItAgain() throws IOException {
     closedAfterStart();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     Map<TestNode, Path> images = imagesOf(cluster.nodes);
     for (TestNode node : cluster.nodes.subList(0, 2)) {
       node.wipe();
@@ -379,7 +379,7 @@ class RolledBackTest {
 
   private Position aheadOfTheDisks() {
     closedAfterStart();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     return Positions.of(furthest().getTerm() + 100, furthest().getIndex() + 1_000);
   }
 
@@ -428,8 +428,8 @@ class RolledBackTest {
     return images;
   }
 
-  private static void rollBack(Map<TestNode, Path> images) throws IOException {
-    images.keySet().forEach(TestNode::crash);
+  private void rollBack(Map<TestNode, Path> images) throws IOException {
+    cluster.crashAtOnce(images.keySet());
     for (Map.Entry<TestNode, Path> image : images.entrySet()) {
       image.getKey().restoreDisk(image.getValue());
     }

@@ -37,7 +37,7 @@ class SilentReplicaTest {
       cluster.commit(0, "restarted");
       awaitPledges(rest, dead);
 
-      rest.forEach(TestNode::crash);
+      cluster.crashAtOnce(rest);
       rest.forEach(TestNode::start);
       cluster.commit(0, "both restarted");
       awaitPledges(rest, dead);
@@ -95,7 +95,7 @@ class SilentReplicaTest {
     try (TestCluster cluster = new TestCluster(folder, 0).create(5, five)) {
       cluster.commit(0, "admit");
       List<TestNode> rest = cluster.nodes.subList(2, 5);
-      cluster.nodes.subList(0, 2).forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes.subList(0, 2));
       cluster.nodes.subList(0, 2).forEach(dead -> awaitPledges(rest, dead));
 
       rest.getFirst().crash();
@@ -150,7 +150,7 @@ class SilentReplicaTest {
       ClusterCommand.Builder abandon = ClusterCommand.newBuilder().setAbandonNode(dead.name());
       assertThat(rest.getFirst().command(abandon).getError()).contains("no shard is waiting");
 
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       rest.forEach(TestNode::start);
       await().until(() -> cluster.anyUp().status().getAwaitedList().equals(List.of(dead.name())));
       assertThat(rest).allMatch(node -> node.state(0) != ReplicaStatus.State.LEADER);
@@ -167,7 +167,7 @@ class SilentReplicaTest {
   void givingUpANodeCountsAsALostDisk() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
       cluster.commit(0, "saved");
-      cluster.nodes.forEach(TestNode::crash);
+      cluster.crashAtOnce(cluster.nodes);
       cluster.nodes.get(2).wipe();
       cluster.nodes.subList(1, 3).forEach(TestNode::start);
       await().until(() -> cluster.anyUp().status().getAwaitedList().equals(List.of("n1")));

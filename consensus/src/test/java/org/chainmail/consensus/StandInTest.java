@@ -67,7 +67,7 @@ class StandInTest {
 
   @Test
   void afterAPowerCutTwoServeOnceAllThreeWitnessesAnswerAndTheThirdRejoins() {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     keepers.down = Set.of("w3");
     rest.forEach(this::start);
     assertThatTheRestWait();
@@ -129,7 +129,7 @@ class StandInTest {
 
   @Test
   void twoWitnessesThatKnowNothingStandInForNobody() {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     keepers.set("w1", Kept.NOTHING);
     keepers.set("w2", Kept.NOTHING);
 
@@ -169,7 +169,7 @@ class StandInTest {
   @Test
   void aShardThatClosesMeanwhileDropsThatEntryAndKeepsWhatHadReceipts() throws IOException {
     overrule();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.heal();
     for (TestNode node : rest) {
       node.wipe();
@@ -193,7 +193,7 @@ class StandInTest {
     cluster.commit(0, "stop", rest);
     cluster.awaitAgreement(0, rest, List.of("admit", "obs", "dose", "stop"));
     await().until(this::isKept);
-    rest.forEach(TestNode::crash);
+    cluster.crashAtOnce(rest);
     cluster.heal();
     for (TestNode node : rest) {
       node.wipe();
@@ -211,7 +211,7 @@ class StandInTest {
 
   @Test
   void noReplicaEntersANewBlockOfTermsUntilItHasFencedTheWitnesses() throws IOException {
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     int block = Terms.OF_A_SHARD.block();
     long last = (silent.storedState(0).getTerm() / block + 1) * block - 1;
     for (TestNode node : cluster.nodes) {

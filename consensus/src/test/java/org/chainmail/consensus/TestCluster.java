@@ -7,9 +7,11 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ final class TestCluster implements AutoCloseable {
   private final long snapshotEveryBytes;
   private final List<Wire> wires = new ArrayList<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+  private volatile CompletableFuture<Void> crashed = CompletableFuture.completedFuture(null);
 
   TestCluster(Path folder, long snapshotEveryBytes) {
     this.folder = folder;
@@ -201,6 +204,19 @@ final class TestCluster implements AutoCloseable {
             });
   }
 
+  /**
+   * A crash takes long enough for the others to elect a leader or to shun the dead. So nobody sees
+   * a connection close until all of these are down.
+   */
+  void crashAtOnce(Collection<TestNode> dying) {
+    crashed = new CompletableFuture<>();
+    try {
+      dying.forEach(TestNode::crash);
+    } finally {
+      crashed.complete(null);
+    }
+  }
+
   /** Silently drops what one node sends to another. */
   void cut(TestNode from, TestNode to) {
     cuts.add(List.of(from.host(), to.host()));
@@ -242,7 +258,11 @@ final class TestCluster implements AutoCloseable {
   private void route(TestNode from, TestNode to) throws IOException {
     Wire wire =
         new Wire(
-            from.host(), to.host(), to.spec.getPeerPort(), (a, b) -> cuts.contains(List.of(a, b)));
+            from.host(),
+            to.host(),
+            to.spec.getPeerPort(),
+            (a, b) -> cuts.contains(List.of(a, b)),
+            () -> crashed.join());
     wires.add(wire);
     from.routes.put(to.name(), wire.address());
   }

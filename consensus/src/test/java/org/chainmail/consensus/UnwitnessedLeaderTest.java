@@ -38,7 +38,7 @@ class UnwitnessedLeaderTest {
     cluster = new TestCluster(folder, 0).create(3, 1);
     TestNode preferred = cluster.leader(0);
     cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     await().until(() -> cluster.leader(0).equals(preferred));
     cluster.commit(0, "admit");
@@ -114,7 +114,7 @@ class UnwitnessedLeaderTest {
   void theNextLeaderLodgesARemovalThatTheLastCouldNotThoughAllHaveRestarted() {
     witness.answerToChanges = CompletableFuture.completedFuture(false);
     cluster.leader(0).machines.get(0).propose("remove nurse").join();
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     witness.changes.clear();
     witness.answerToChanges = CompletableFuture.completedFuture(true);
 
@@ -214,7 +214,7 @@ class UnwitnessedLeaderTest {
     for (TestNode node : cluster.nodes) {
       await().until(() -> hasNotedTheLastReceipt(node));
     }
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     witness.lodge(0, leader.name(), lost.toBuilder().setChecksum(7).build());
 
     witness.cutOff = Set.of();
@@ -233,7 +233,7 @@ class UnwitnessedLeaderTest {
     for (TestNode node : cluster.without(lagging)) {
       assertThat(node.machines.get(0).propose("give dose")).failsWithin(TestCluster.DEADLINE);
     }
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     witness.lodge(0, "n4", furthest().toBuilder().setChecksum(7).build());
 
     witness.cutOff = Set.of();
@@ -275,7 +275,7 @@ class UnwitnessedLeaderTest {
     }
     witness.cutOff = Set.of();
     cluster.commit(0, "stop dose");
-    cluster.nodes.forEach(TestNode::crash);
+    cluster.crashAtOnce(cluster.nodes);
     witness.lodge(0, "n1", Positions.of(furthest().getTerm(), furthest().getIndex() + 1000));
 
     cluster.nodes.forEach(TestNode::start);
@@ -292,7 +292,7 @@ class UnwitnessedLeaderTest {
     cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
     leader.crash();
     awaitPledgesBetween(others);
-    others.forEach(TestNode::crash);
+    cluster.crashAtOnce(others);
     for (TestNode node :
         others) { // As if they had missed its last reports, and then the witnesses.
       Path replica = node.data.resolve("shard-0");
@@ -340,7 +340,7 @@ class UnwitnessedLeaderTest {
     TestNode leader = cluster.leader(0);
     TestNode survivor = cluster.without(leader).getFirst();
     List<TestNode> lost = cluster.without(survivor);
-    lost.forEach(TestNode::crash);
+    cluster.crashAtOnce(lost);
     List<Path> copies = List.of(lost.getFirst().copyDisk(), lost.getLast().copyDisk());
     lost.forEach(TestNode::start);
     await().until(() -> cluster.leader(0).equals(leader));
@@ -355,7 +355,7 @@ class UnwitnessedLeaderTest {
     witness.answer.complete(true);
     receipt.join();
     leader.crash();
-    lost.forEach(TestNode::crash);
+    cluster.crashAtOnce(lost);
     witness.lodge(0, "n4", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
 
     for (int at = 0; at < lost.size(); at++) {
@@ -390,7 +390,7 @@ class UnwitnessedLeaderTest {
     cluster.isolate(survivor);
     witness.answer.complete(true);
     await().until(() -> cluster.findLeader(0, lost).isPresent()); // It shows the order as saved.
-    lost.forEach(TestNode::crash);
+    cluster.crashAtOnce(lost);
     witness.lodge(0, "n4", Positions.of(furthest().getTerm() + 1000, furthest().getIndex() + 1000));
 
     for (int at = 0; at < lost.size(); at++) {

@@ -18,8 +18,11 @@ import java.util.function.Supplier;
 final class Wire implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Runnable beforeHangUp;
 
-  Wire(String from, String to, int port, BiPredicate<String, String> isCut) throws IOException {
+  Wire(String from, String to, int port, BiPredicate<String, String> isCut, Runnable beforeHangUp)
+      throws IOException {
+    this.beforeHangUp = beforeHangUp;
     Thread.startVirtualThread(
         () -> {
           while (!listener.isClosed()) {
@@ -58,7 +61,7 @@ final class Wire implements AutoCloseable {
     Thread.startVirtualThread(() -> pump(far, near, backCut));
   }
 
-  private static void pump(Socket from, Socket to, Supplier<Boolean> cut) {
+  private void pump(Socket from, Socket to, Supplier<Boolean> cut) {
     try {
       InputStream in = from.getInputStream();
       OutputStream out = to.getOutputStream();
@@ -71,6 +74,7 @@ final class Wire implements AutoCloseable {
     } catch (IOException _) {
       // One end has gone.
     }
+    beforeHangUp.run();
     try {
       if (!cut.get()) {
         to.close();

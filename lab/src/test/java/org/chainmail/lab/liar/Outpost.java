@@ -88,6 +88,10 @@ final class Outpost implements FrameHandler {
         .orElseThrow();
   }
 
+  void close() {
+    connection.close();
+  }
+
   @Override
   public void onFrame(ByteBuf frame) throws IOException {
     bulletins.add(Bulletin.parseFrom(ByteBufUtil.getBytes(frame)));

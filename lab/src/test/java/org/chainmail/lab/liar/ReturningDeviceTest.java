@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.chainmail.client.Credentials;
@@ -24,6 +25,12 @@ class ReturningDeviceTest extends Story {
   @TempDir Path home;
   private final byte[] dataKey = Entropy.bytes(32);
   private Credentials carolsKeys;
+
+  /** A check goes unanswered if the witness takes a whole round to list a new connection. */
+  @Override
+  CompromisedHospital newHospital(Path folder) throws IOException {
+    return new CompromisedHospital(folder, 1, Duration.ofSeconds(3));
+  }
 
   @BeforeEach
   void settleCarolInAWardWithBob() throws IOException {

@@ -30,11 +30,13 @@ import org.chainmail.client.heads.Compared;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RelayFrame;
@@ -62,6 +64,21 @@ abstract class Story {
     ward = create(alice, bob);
     say(alice, "good morning");
     awaitTexts(bob, "good morning");
+    awaitBothHeadsAtTheWitness();
+  }
+
+  /** So that no story begins halfway through that. A device that asked would count as confirmed. */
+  private void awaitBothHeadsAtTheWitness() {
+    Head head = summary(alice).head();
+    Outpost outpost = new Outpost(hospital, hospital.signerOf(alice));
+    eventually()
+        .until(
+            () ->
+                outpost.ask(ward).getSignedHeadsList().stream()
+                        .filter(it -> SignedHead.decode(it.toByteArray()).head().equals(head))
+                        .count()
+                    == 2);
+    outpost.close();
   }
 
   @AfterEach

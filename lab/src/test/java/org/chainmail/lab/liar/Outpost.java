@@ -3,12 +3,14 @@ package org.chainmail.lab.liar;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
@@ -86,6 +88,20 @@ final class Outpost implements FrameHandler {
             () -> bulletins.stream().flatMap(each -> each.getDossiersList().stream()).findAny(),
             Optional::isPresent)
         .orElseThrow();
+  }
+
+  /** A witness that has only just started may drop an ask. */
+  void askUntil(ConversationId conversation, Predicate<Dossier> wanted) {
+    Story.eventually()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(150))
+        .until(
+            () -> {
+              post(Post.newBuilder().addAsks(Protos.bytes(conversation)).build());
+              return bulletins.stream()
+                  .flatMap(it -> it.getDossiersList().stream())
+                  .anyMatch(wanted);
+            });
   }
 
   void close() {

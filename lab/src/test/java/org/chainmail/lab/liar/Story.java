@@ -40,6 +40,7 @@ import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.witness.Dossier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,20 +65,22 @@ abstract class Story {
     ward = create(alice, bob);
     say(alice, "good morning");
     awaitTexts(bob, "good morning");
-    awaitBothHeadsAtTheWitness();
+    if (hospital.witnessAddresses().size() == 1) {
+      awaitBothHeadsAtTheWitness();
+    }
   }
 
   /** So that no story begins halfway through that. A device that asked would count as confirmed. */
   private void awaitBothHeadsAtTheWitness() {
     Head head = summary(alice).head();
     Outpost outpost = new Outpost(hospital, hospital.signerOf(alice));
-    eventually()
-        .until(
-            () ->
-                outpost.ask(ward).getSignedHeadsList().stream()
-                        .filter(it -> SignedHead.decode(it.toByteArray()).head().equals(head))
-                        .count()
-                    == 2);
+    Predicate<Dossier> hasBoth =
+        dossier ->
+            dossier.getSignedHeadsList().stream()
+                    .filter(it -> SignedHead.decode(it.toByteArray()).head().equals(head))
+                    .count()
+                == 2;
+    outpost.askUntil(ward, hasBoth);
     outpost.close();
   }
 

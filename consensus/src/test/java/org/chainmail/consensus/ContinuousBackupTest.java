@@ -160,8 +160,14 @@ class ContinuousBackupTest {
     start(WEEK);
     commit(2);
     cluster.crashAtOnce(cluster.nodes);
+    // A slow search of the bucket that came before the snapshot would put off the next for minutes.
+    cluster.nodes.forEach(node -> cutOff.add(node.name()));
     cluster.nodes.forEach(TestNode::start);
     commit(20);
+    for (TestNode node : cluster.nodes) {
+      await().until(() -> node.hasSnapshot(0));
+    }
+    cutOff.clear();
     await().until(() -> !bucket.list("shard-0/snapshots/").isEmpty());
     cluster.crashAtOnce(cluster.nodes);
     assertThat(cluster.nodes).allMatch(ContinuousBackupTest::holdsTheStartOfItsLog);

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.admin.ReplicaStatus.State;
 import org.chainmail.consensus.replica.OutsideRecord;
-import org.chainmail.consensus.storage.Disk;
 import org.chainmail.frames.keeping.Kept;
 import org.chainmail.frames.keeping.Word;
 import org.chainmail.frames.keeping.Word.Entry;
@@ -260,7 +259,7 @@ class EarlyWordsTest {
     for (int i = 0; i < 20; i++) {
       cluster.commit(0, "n" + i + " ".repeat(1_000));
     }
-    await().until(() -> hasSnapshot(a));
+    await().until(() -> a.hasSnapshot(0));
     b.start();
     cluster.awaitSettled();
 
@@ -274,7 +273,7 @@ class EarlyWordsTest {
   /** Or its machine would restart empty, and then its whole log is trusted. */
   private void snapshotLeader() {
     cluster.commit(0, "filler" + " ".repeat(8_000));
-    await().until(() -> hasSnapshot(a));
+    await().until(() -> a.hasSnapshot(0));
   }
 
   /** One that is halted notes how far it had committed. */
@@ -282,11 +281,6 @@ class EarlyWordsTest {
     Path disk = copyDisks(List.of(a)).get(a);
     a.crash();
     a.restoreDisk(disk);
-  }
-
-  private static boolean hasSnapshot(TestNode node) throws IOException {
-    return Disk.list(node.data.resolve("shard-0/snapshots")).stream()
-        .anyMatch(folder -> Disk.name(folder).matches("\\d+"));
   }
 
   @Test

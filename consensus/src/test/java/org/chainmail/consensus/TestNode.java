@@ -131,6 +131,11 @@ final class TestNode implements Cluster.Listener {
     }
   }
 
+  boolean hasSnapshot(int shard) throws IOException {
+    return Disk.list(data.resolve("shard-" + shard + "/snapshots")).stream()
+        .anyMatch(folder -> Disk.name(folder).matches("\\d+"));
+  }
+
   Path copyDisk() throws IOException {
     Path image = Files.createTempDirectory(data.getParent(), "image").resolve("data");
     copy(data, image);

@@ -2,7 +2,6 @@ package org.chainmail.cli;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
-import java.lang.annotation.Target;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +36,8 @@ final class ResumeCommand extends ClusterCommands.Change {
       defaultValue = "${env:CHAINMAIL_AUTHORITY}",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
-      description = "With --config: the authority's hosts. Default: $CHAINMAIL_AUTHORITY.")
+      description =
+          "With --config: the authority's hosts. Default: $CHAINMAIL_AUTHORITY, or else the nodes are asked.")
   @Nullable List<HostAndPort> addresses;
 
   @Override
@@ -47,7 +47,7 @@ final class ResumeCommand extends ClusterCommands.Change {
       throw new CommandFailure(
           "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");
     }
-    try (AuthorityClient authority = connect(session.target())) {
+    try (AuthorityClient authority = connect(session, status)) {
       if (waiting(status, authority).isEmpty()) {
         tell("No closed shard waits for this.");
         repeatNotices(status, authority);
@@ -139,15 +139,13 @@ final class ResumeCommand extends ClusterCommands.Change {
         .toList();
   }
 
-  private AuthorityClient connect(Target target) throws IOException {
-    return switch (target) {
+  private AuthorityClient connect(Session session, ClusterStatus status) throws IOException {
+    return switch (session.target()) {
       case Target.Folder(var cluster) -> cluster.connectToAuthority();
-      case Target.Listed(var config) -> {
-        if (addresses == null) {
-          throw misuse("Say where the authority is, with --at or CHAINMAIL_AUTHORITY.");
-        }
-        yield AuthorityClient.connect(Identity.load(config.identity()), addresses);
-      }
+      case Target.Listed(var config) ->
+          AuthorityClient.connect(
+              Identity.load(config.identity()),
+              addresses == null ? session.authority(status) : addresses);
     };
   }
 }

@@ -126,6 +126,7 @@ class ServersTourIT {
     assertThat(folder.resolve("second-authority/directory")).isNotEmptyFile();
     tour.run("up --detach --no-demo");
     tour.run("cluster resume --config " + configOf("cluster") + " --at " + authority());
+    tour.run("cluster resume --config " + configOf("cluster"));
     tour.run("save \"Ward 7\" 1 saved.txt --home ada");
     assertThat(folder.resolve("saved.txt")).hasContent("the scan");
   }

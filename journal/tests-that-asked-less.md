@@ -107,7 +107,7 @@ The change is justified: the two dates are by different clocks, so the strike-ou
 | `SensitivitiesTest` | The correction that gives its parent another placer's number is back, and passes |
 | `AnyOrderOfArrivalTest` | Stricter. It asks for each report's exact marks in every ward, with crashes and lost notes |
 | `FormsByLevelTest`, `UnmarkedRepeatsTest` | Rightly gone, since nothing is written below level 3. The device that was away is in `FeatureLevelsTest`, and `Hl7UpgradeIT` holds marks back below level 4 |
-| `SecondOwnerAtLevelTwoTest` | It cannot be set up any more. `TwoOwnersTest` feeds an empty second owner, but nothing shows that for the folders of several witnesses from level 1 |
+| `SecondOwnerAtLevelTwoTest` | It cannot be set up any more. `TwoOwnersTest` feeds an empty second owner, and `WitnessesFromLevelOneIT` does so from the real 0.4.0's folders. That one checks heads, where the old test checked a removal |
 | `SyncSpreadTest` | Its class is gone. `ResumptionsTest` and `StreamTest` came in its place |
 | `ToolsTourIT` | It asks less of five new options and one example. `SituationsTest` runs `--slow-syncs` and `--noisy-hosts`. `--cut-lag` and `--no-stalls` are tested only for their refusals, and `--pin` and `bench --stores` not at all. Left so, for the suite's time |
 | `OutdatedFoundingTest` | It asks the same of the stale founding, and now its exact refusal. It no longer has a send waiting behind it, which only a device below level 3 could arrange |
@@ -115,8 +115,9 @@ The change is justified: the two dates are by different clocks, so the strike-ou
 | `PipeIT`, an expiry | As strict: the text now expires in the queue, before the file does. But that left 2 s of its fixed pause to spare, so it now waits for both answers instead |
 | The fix for [a thief's first link](bugs/bug-a-thief-signed-the-first-link.md) | Right, but not whole. An accomplice whom the thief appointed got past it. That is fixed, with a test that failed first |
 
-Three promises changed.
+Four promises changed.
 
+- **A replica with an old disk causes no loss.** Weaker in one case, at level 4. If the only other replica with a message is silent, and both witnesses that heard of it were rolled back too, the shard now [goes on without it](standing-in.md#what-it-costs), where 0.6.0 waited. That is the price of coming back after a power cut. The guarantee and the changelog state it.
 - **Marks.** Different, and weaker in one way: the ward no longer sees only the values that stand, and must follow a mark. 0.6.0 did not keep that promise. What is promised now can be checked exactly, and is.
 - **`cluster vouch`.** No weaker unless an operator gives her word. The promise about rollbacks did not name that limit in its own row, and now does.
 - **A first message that waits for a shard.** 0.6.0 waited so too on a device that had just started, and did not say so. Only the wait after a growth is new, and without it two people [got two chats](bugs/bug-two-chats-after-a-grow.md). It does not come from the one queue, and `OneChatTest` now shows that it holds up no send to a ward.

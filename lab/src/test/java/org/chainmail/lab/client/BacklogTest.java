@@ -13,7 +13,6 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
-import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -59,11 +58,7 @@ class BacklogTest {
     assertThat(chats).allMatch(chat -> texts(feed, chat).equals(List.of("first", "second")));
   }
 
-  /** Pings for liveness all have the first number. */
   private static long soundings(Cable cable) {
-    return cable.sent().stream()
-        .filter(DeviceFrame::hasPing)
-        .filter(p -> p.getRequest() > 1)
-        .count();
+    return cable.sent().stream().filter(Cable::isSounding).count();
   }
 }

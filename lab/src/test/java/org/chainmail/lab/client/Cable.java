@@ -48,6 +48,11 @@ final class Cable implements Route {
     return List.copyOf(sent);
   }
 
+  /** Pings for liveness all have the first number. */
+  static boolean isSounding(DeviceFrame frame) {
+    return frame.hasPing() && frame.getRequest() > 1;
+  }
+
   long appends() {
     return sent.stream().filter(DeviceFrame::hasAppend).count();
   }

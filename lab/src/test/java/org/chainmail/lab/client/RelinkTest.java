@@ -26,8 +26,11 @@ class RelinkTest {
     cable.keepThisConnection();
     long before = cable.appends();
 
-    cable.deafen(); // Which also keeps it from repeating its first try.
-    cable.drop(frame -> frame.hasAppend() && !frame.getAppend().getUnprompted());
+    cable.deafen();
+    // A sounding that was answered would have it repeat its first try, and then wait for an offer.
+    cable.drop(
+        frame ->
+            Cable.isSounding(frame) || (frame.hasAppend() && !frame.getAppend().getUnprompted()));
     Send give = ward.send("give dose");
     eventually(() -> cable.appends() > before);
     saved(ben.conversation(ward.id()).send("stop dose"));

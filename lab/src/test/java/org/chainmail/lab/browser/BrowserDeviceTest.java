@@ -182,6 +182,7 @@ class BrowserDeviceTest extends BrowserTest {
     assertThat(phone.saved("Bed 4 is free")).isVisible();
     ward =
         await()
+            .atMost(Chromium.PATIENCE)
             .until(() -> oscar.device().conversationIds().join(), ids -> !ids.isEmpty())
             .getFirst();
     assertThat(textsAtOscars()).containsExactly("Bed 4 is free");

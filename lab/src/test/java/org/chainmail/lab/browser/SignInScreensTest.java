@@ -202,6 +202,7 @@ class SignInScreensTest extends BrowserTest {
     assertThat(stored(pc)).matches("revision of stays,\\d+,shared,yes");
     colleague.resume();
     await()
+        .atMost(Chromium.PATIENCE)
         .untilAsserted(
             () ->
                 assertThat(ward.last(3).join())

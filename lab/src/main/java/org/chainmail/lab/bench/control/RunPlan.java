@@ -70,6 +70,8 @@ public record RunPlan(Assignment assignment, Population population) {
 
   /** When anything still owed counts as infinitely late. */
   public long deadlineMicros() {
-    return workload().endMicros() + Workload.GRACE_MICROS;
+    // A rehearsal is untimed, and runs on cold code whatever the machine.
+    int graces = assignment.getRehearsal() ? 6 : 1;
+    return workload().endMicros() + graces * Workload.GRACE_MICROS;
   }
 }

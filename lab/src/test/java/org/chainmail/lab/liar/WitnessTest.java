@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
+import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.evidence.Comparison;
 import org.junit.jupiter.api.Test;
 
@@ -154,7 +155,13 @@ class WitnessTest extends Story {
 
   private void handOver(Device device, long index) {
     assertThat(summary(device).head().index()).isEqualTo(index);
-    get(device.heads().check(ward));
+    // A check would also end unanswered, as it may while the witnesses are finding each other.
+    new Outpost(hospital, hospital.signerOf(device))
+        .askUntil(
+            ward,
+            dossier ->
+                dossier.getReceiptsList().stream()
+                    .anyMatch(it -> Receipt.decode(it.toByteArray()).head().index() == index));
     device.suspend();
   }
 

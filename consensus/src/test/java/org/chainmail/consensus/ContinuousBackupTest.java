@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,6 +56,7 @@ class ContinuousBackupTest {
   @TempDir Path folder;
   private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
   private final List<String> saved = new ArrayList<>();
+  private final AtomicInteger putting = new AtomicInteger();
   private TestCluster cluster;
   private Bucket bucket;
   private Path directory;
@@ -64,6 +66,9 @@ class ContinuousBackupTest {
   @AfterEach
   void close() throws IOException {
     cluster.close();
+    // A node that stops waits only briefly for the bucket, whose folder is about to be deleted.
+    cluster.nodes.forEach(node -> cutOff.add(node.name()));
+    await().until(() -> putting.get() == 0);
   }
 
   @ParameterizedTest
@@ -463,7 +468,8 @@ class ContinuousBackupTest {
 
   private void useBucket(TestNode node, Duration keep) {
     Bucket own =
-        new FailingBucket(bucket, () -> cutOff.contains(node.name()), key -> beforePut.accept(key));
+        new FailingBucket(
+            bucket, () -> cutOff.contains(node.name()), key -> beforePut.accept(key), putting);
     node.backup =
         Optional.of(new BackupPlan(own, "Larkspur", directory, keep, Duration.ofMillis(200)));
   }
@@ -520,7 +526,8 @@ class ContinuousBackupTest {
     }
   }
 
-  private record FailingBucket(Bucket bucket, BooleanSupplier isDown, Consumer<String> beforePut)
+  private record FailingBucket(
+      Bucket bucket, BooleanSupplier isDown, Consumer<String> beforePut, AtomicInteger putting)
       implements Bucket {
     @Override
     public String toString() {
@@ -537,7 +544,12 @@ class ContinuousBackupTest {
     @Override
     public void put(String key, byte[] content) throws IOException {
       beforePut.accept(key);
-      ifUp().put(key, content);
+      putting.incrementAndGet();
+      try {
+        ifUp().put(key, content);
+      } finally {
+        putting.decrementAndGet();
+      }
     }
 
     @Override

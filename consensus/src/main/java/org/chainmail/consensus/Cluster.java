@@ -168,6 +168,11 @@ public interface Cluster extends AutoCloseable {
       return 0;
     }
 
+    /** False for nodes in one process, whose delays say nothing of which is the better leader. */
+    default boolean reportsItsDelay() {
+      return true;
+    }
+
     /**
      * The active feature level. No link is kept to a node that does not support it. Any thread may
      * ask.

@@ -134,7 +134,9 @@ final class Gossip {
                     : 0)
             .addAllUnreachable(peers.stream().filter(node -> !links.isUp(node)).toList())
             .addAllSuspected(peers.stream().filter(links::isSuspected).toList());
-    addDelays(draft);
+    if (listener.reportsItsDelay()) {
+      addDelays(draft);
+    }
     if (reports.leaderName(Groups.META).filter(self::equals).isPresent()) {
       draft.setVerdict(SlowNodes.judge(map, reports));
     }

@@ -210,6 +210,12 @@ final class TestNode implements Cluster.Listener {
   @Override
   public void onMapChange() {}
 
+  /** Or a busy machine would move the lead in the middle of a story. */
+  @Override
+  public boolean reportsItsDelay() {
+    return false;
+  }
+
   @Override
   public Level level() {
     return level;

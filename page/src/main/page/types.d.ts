@@ -426,7 +426,7 @@ interface Reader {
 /** News of the user's own devices, shown until it is dismissed. */
 interface Notice {
   id: string;
-  kind: "new-device" | "rebuilt" | "unsent" | "made-room" | "called" | "spare-key";
+  kind: "new-device" | "rebuilt" | "unsent" | "made-room" | "called" | "spare-key" | "taker-gone";
   text: string;
   at: number;
 }

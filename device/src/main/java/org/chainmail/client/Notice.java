@@ -24,6 +24,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
      */
     MEMBERS,
     /** The authority's key was replaced, which retired the user's spare keys. */
-    SPARE_KEY
+    SPARE_KEY,
+    /** Whoever took one of the user's alerts has since been suspended, or has left. */
+    TAKER_GONE
   }
 }

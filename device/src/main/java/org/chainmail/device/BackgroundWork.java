@@ -99,7 +99,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
       escalations().review();
     }
     if (OwnAlerts.areWatched(parts.store)) {
-      ownAlerts().reviewSoon();
+      ownAlerts().resume();
     }
   }
 

@@ -39,6 +39,7 @@ final class OwnAlerts {
   private final DeviceParts parts;
   private final Task task;
   private final PassingOn passingOn;
+  private final AlertTakers takers;
   private final Map<ConversationId, ConversationReading> readings = new HashMap<>();
   private final Map<Place, String> told = new HashMap<>();
   private final List<BiConsumer<Message, AlertState>> followers = new ArrayList<>();
@@ -46,12 +47,18 @@ final class OwnAlerts {
 
   OwnAlerts(DeviceParts parts) {
     this.parts = parts;
+    takers = new AlertTakers(parts);
     task = parts.steps.task(this::review);
     passingOn = new PassingOn(parts, this::annotationsOf, this::reviewSoon);
   }
 
   static boolean areWatched(DeviceStore store) {
-    return !stored(store).isEmpty();
+    return !stored(store).isEmpty() || AlertTakers.areWatched(store);
+  }
+
+  void resume() {
+    reviewSoon();
+    takers.resume();
   }
 
   static boolean isOld(Message alert, DeviceParts parts) {
@@ -130,6 +137,9 @@ final class OwnAlerts {
       followers.forEach(it -> parts.steps.afterCommit(() -> it.accept(message, state)));
       if (new EventLog(parts.store).isKept()) {
         parts.events.get().onOwnAlert(place);
+      }
+      if (state.taker().isPresent()) {
+        takers.watch(message, state.taking().orElseThrow());
       }
     }
     long now = parts.clock.now().hospitalMillis();

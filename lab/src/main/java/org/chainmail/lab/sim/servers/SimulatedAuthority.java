@@ -45,6 +45,7 @@ import org.chainmail.protocol.SignIn;
 import org.chainmail.protocol.SignatureCheck;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Suspension;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityReply;
@@ -378,6 +379,11 @@ public final class SimulatedAuthority {
     Listing.Standing standing = isService ? Listing.Standing.SERVICE : Listing.Standing.STAFF;
     Listing listing = Listing.issue(user, user.name(), "", standing, changes.size(), key);
     publish(DirectoryChange.newBuilder().addListings(Protos.bytes(listing.encode())));
+  }
+
+  public void suspend(UserId user) {
+    Revocation item = Suspension.NEVER.next(true, false, machine.wallMillis()).of(user, key);
+    publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(item.encode())));
   }
 
   /** The user has left the hospital. Their devices are to be revoked too. */

@@ -51,4 +51,4 @@ with the credential decrypted by the real `systemd-creds`. So the units' sandbox
 | `generate` for 1,063 servers | 5.6 s, against 0.9 s for four |
 | A cluster that 0.6.0's programs installed by hand | Took a new node through `apply` while 0.6.0's authority ran, and then went from one host of the authority to three |
 
-A `join` that gets SIGKILL while it tunes leaves the trial cluster of `tune` running on loopback, as `tune` itself does. The join can still be repeated.
+A `join` that got SIGKILL while it tuned [left the trial cluster running](bugs/bug-killed-tuning-left-its-cluster.md).

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +117,39 @@ class LauncherTest {
     Typed started = run(checkout, "node", "file").succeeds();
     assertThat(started.out()).contains("/common.options><-XX:+Other><@").endsWith("<node><file>");
     assertThat(started.err()).contains("no Shenandoah");
+  }
+
+  @Test
+  void tuningThatIsKilledStopsItsTrialCluster() throws IOException {
+    run(checkout, "status").succeeds();
+    write(checkout.resolve("dist/lib/command.aot"), "");
+    Path calls = Files.createFile(folder.resolve("calls"));
+    script(
+        folder.resolve("jdk/bin/java"),
+        """
+        #!/bin/sh
+        echo "$*" >>'%s'
+        case "$*" in *" cluster stop "*) kill -KILL "-$TUNING" ;; esac
+        """
+            .formatted(calls));
+    script(
+        folder.resolve("job/chainmail"),
+        """
+        #!/usr/bin/env bash
+        set -m # For a process group of its own.
+        (export TUNING=$BASHPID && exec '%s/chainmail' tune) &
+        wait $!
+        """
+            .formatted(checkout));
+
+    run(folder.resolve("job")).exitsWith(128 + 9);
+
+    String started = " up --detach --no-demo --witnesses 1 --dir ";
+    String up =
+        Files.readString(calls).lines().filter(it -> it.contains(started)).findAny().orElseThrow();
+    Path trial = Path.of(up.substring(up.indexOf(started) + started.length()));
+    await().atMost(Typed.PATIENCE).until(() -> !Files.exists(trial));
+    assertThat(Files.readAllLines(calls).getLast()).endsWith(" down --dir " + trial);
   }
 
   @Test

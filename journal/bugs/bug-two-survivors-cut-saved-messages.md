@@ -11,4 +11,4 @@
 **Test.** `FiveReplicasRollbackTest.twoSurvivorsCutNothingOnTheWordOfCopiesThatLackTheLastTerm`, seen to fail first.
 At a load of 300 it once timed out in its set-up: a survivor seems to have been elected between two crashes, and waited for a witness that the test had silenced. The leader now crashes last, in the test for three replicas too.
 
-**Left,** by another model's reading. A node that has been invited in a move counts among the holders, though it is no voter, so with one survivor it can turn the rule off. That was so before, and was not run.
+**Later,** by another model's reading. A node that had been invited in a move counted among the holders, though it is no voter, so with one survivor it could turn the rule off. Only voters now count towards the majority. `ReadmissionTest` asks that of the rule alone, and failed first. The case was not run on nodes.

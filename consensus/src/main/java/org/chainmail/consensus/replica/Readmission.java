@@ -354,7 +354,7 @@ final class Readmission {
         all.values().stream().mapToLong(ProbeReply::getReceiptedThrough).max().orElseThrow();
     Collection<String> givers =
         clearance.leadersFrom(receipted, found.position()).orElse(placement.getVotersList());
-    boolean mayBeCopies = isLastTermOnlyOnSurvivors(placement, found.position(), all.values());
+    boolean mayBeCopies = isLastTermOnlyOnSurvivors(placement, found.position(), all);
     return all.values().stream().allMatch(ProbeReply::hasReceiptedThrough)
             && givers.stream()
                 .map(node -> all.getOrDefault(node, EMPTY_DISK))
@@ -366,13 +366,14 @@ final class Readmission {
 
   /**
    * A term takes a majority, so those that have restarted may be copies from before it, though the
-   * survivors have heard of no receipt in it.
+   * survivors have heard of no receipt in it. A node that a move has only invited has no vote.
    */
-  private static boolean isLastTermOnlyOnSurvivors(
-      Placement placement, Position best, Collection<ProbeReply> all) {
-    List<ProbeReply> holders = all.stream().filter(it -> it.getTerm() >= best.getTerm()).toList();
-    return holders.size() < Groups.majority(placement.getVotersCount())
-        && holders.stream().anyMatch(ProbeReply::getServing);
+  static boolean isLastTermOnlyOnSurvivors(
+      Placement placement, Position best, Map<String, ProbeReply> all) {
+    Map<String, ProbeReply> holders = Maps.filterValues(all, it -> it.getTerm() >= best.getTerm());
+    long voters = placement.getVotersList().stream().filter(holders::containsKey).count();
+    return voters < Groups.majority(placement.getVotersCount())
+        && holders.values().stream().anyMatch(ProbeReply::getServing);
   }
 
   /** A disk that lacks a receipted entry may be an old copy, whose note is of an earlier outage. */

@@ -48,7 +48,7 @@ Work on a request is straight-line code that is run again until it has every ans
 - **After a restore,** `seen` now counts in the part that was named, as it does without one. That made it safe to tell the device which patient a program knows, which ends [the needless refusal](bugs/bug-pipe-refused-after-a-restore.md).
   A program that keeps an old id and gives a successor's indexes is refused once the patient has changed.
 
-By the code, and not tested: if a disk is rolled back unnoticed, a request that was cancelled while it waited can come back within its expiry. A folder that is known to be a copy drops them all, with a notice.
+As `RolledBackFoundingTest` shows, if a disk is rolled back unnoticed, a request that was cancelled while it waited can come back within its expiry. A folder that is known to be a copy drops them all, with a notice.
 
 ## Numbers
 

@@ -16,4 +16,4 @@
 
 **Cost.** After a growth, a new chat waits for every shard, as it already did on a device that had just started. Calls on a role do not.
 
-**Left.** An old shard's leader that has not yet heard of the growth still takes a founding.
+**Left.** An old shard's leader that has not yet heard of the growth still takes a founding. A case in `OneChatTest` shows it, and is expected to fail.

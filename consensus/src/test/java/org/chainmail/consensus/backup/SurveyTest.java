@@ -3,6 +3,7 @@ package org.chainmail.consensus.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -121,6 +122,18 @@ class SurveyTest {
 
     piece(TERM, 5, RESTORED_TERM, 7, 25);
     assertThat(survey().redated(longest, 30)).as("beside a rehearsal's").isEmpty();
+  }
+
+  /** Just after a move, one replica sends its snapshot while another sends from the start. */
+  @Test
+  void aShardsOwnPastThatWasSentAfterItsSnapshotIsNoSecondHistory() throws IOException {
+    base(TERM + 1, 56, 10);
+    piece(0, 0, TERM, 27, 20);
+
+    assertThat(survey().verdict(Take.ONLY))
+        .as("once it is whole, assert that, and take its line out of the README's known issues")
+        .isEqualTo(BackupVerdict.BRANCHED);
+    abort("Known issue: the backup is called branched");
   }
 
   @Test

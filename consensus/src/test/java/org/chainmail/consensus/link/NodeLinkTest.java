@@ -2,6 +2,7 @@ package org.chainmail.consensus.link;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -69,6 +70,29 @@ class NodeLinkTest {
     thaw.complete(null);
     Transport.shutDown(near);
     Transport.shutDown(far);
+  }
+
+  @Test
+  void theAllowanceOfAProcessThatHasJustStartedRunsOutWhileItsLinkIsQuiet() {
+    link.suspicion().onFirstMeeting();
+    for (int tick = 0; tick < 60_000 / SilenceLimit.TICK_MILLIS; tick++) {
+      link.onTick(0);
+    }
+    link.onPing(/* fromBriskPeer= */ true);
+    for (int beat = 0; beat < 2000 / Suspicion.BEAT_MILLIS; beat++) {
+      link.onBeat(0);
+      link.suspicion().onHeard();
+    }
+
+    int silentBeats = 1;
+    while (!link.onBeat(0)) {
+      silentBeats++;
+    }
+
+    assertThat(silentBeats)
+        .as("once it is 5, assert that, and take its line out of the README's known issues")
+        .isEqualTo(21);
+    abort("Known issue: a new leader may be silent for 400 ms");
   }
 
   @Test

@@ -21,8 +21,10 @@ import org.chainmail.device.queue.Address;
 import org.chainmail.device.queue.Deed;
 import org.chainmail.device.queue.Request;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +121,27 @@ class OneChatTest {
   }
 
   @Test
+  @KnownIssue(failsAt = "the chats that the others have")
+  void whileTheOldShardsLeadersHaveYetToHearOfTheGrowth() {
+    begin(1);
+    SimulatedRelay relay = it.site.relay();
+    List<Runnable> mendings = cutOff(List.of(eve));
+    eveWrites();
+    it.settle();
+    int before = relay.shardCount();
+    relay.addShard();
+    theyWrite();
+    it.settle();
+
+    relay.nodes().forEach(node -> node.knowOfAtMost(before));
+    mendings.forEach(Runnable::run);
+    it.world.runFor(Duration.ofSeconds(30));
+    relay.nodes().forEach(node -> node.knowOfAtMost(before + 1));
+
+    requireOneChatEach();
+  }
+
+  @Test
   void aFirstMessageThatWaitsForAShardsListHoldsUpNoWard() {
     begin(1);
     int down = (it.ward.shard() + 1) % 3;
@@ -174,7 +197,9 @@ class OneChatTest {
   private void requireOneChatEach() {
     it.world.runFor(Duration.ofSeconds(90));
     assertThat(evesChats).hasSize(COLLEAGUES).hasOnlyElementsOfType(ConversationId.class);
-    assertThat(theirChats).containsExactlyInAnyOrderElementsOf(evesChats);
+    assertThat(theirChats)
+        .as("the chats that the others have")
+        .containsExactlyInAnyOrderElementsOf(evesChats);
     List<Summary> held = it.ask(eve, DeviceCore::conversations);
     assertThat(held).hasSize(COLLEAGUES);
   }

@@ -80,6 +80,7 @@ public final class SimulatedDevice implements Program {
   private Consumer<DeviceFrame> requestWatcher = _ -> {};
   private Trust trust;
   private boolean restoring;
+  private boolean noticesRestores = true;
   private Level supported = Level.NEWEST;
   private UnaryOperator<byte[]> laterForms = UnaryOperator.identity();
   private String lastHeardFrom = "";
@@ -129,7 +130,9 @@ public final class SimulatedDevice implements Program {
       restoring = false;
       world.record(new Observation.Restored(world.millis(), name(), backup.atMillis));
       JournalledStore copy = backup.store.reopenedAt(backup.position);
-      copy.markCopied();
+      if (noticesRestores) {
+        copy.markCopied();
+      }
       recorder.rewind();
       backup = null;
       return copy;
@@ -231,6 +234,11 @@ public final class SimulatedDevice implements Program {
   /** Its next start is from the last copy, if there is one. */
   public void restoreAtNextStart() {
     restoring = backup != null;
+  }
+
+  /** As when its whole disk is rolled back, so that its folder does not look like a copy. */
+  public void overlookRestores() {
+    noticesRestores = false;
   }
 
   public void revoke() {

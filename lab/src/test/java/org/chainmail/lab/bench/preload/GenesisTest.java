@@ -15,6 +15,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.frames.Protos;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.RunPlan;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workloads;
 import org.chainmail.protocol.ChainRules;
@@ -24,6 +25,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,27 @@ class GenesisTest {
     assertThat(last.access().members().keySet())
         .containsExactlyInAnyOrderElementsOf(
             Arrays.stream(population.members(ward)).mapToObj(cast::name).toList());
+  }
+
+  /** The history holds no wraps, so such a device fetches it and may wait for a key for ever. */
+  @Test
+  @KnownIssue(failsAt = "former members who are online")
+  void noFormerMemberStartsOnline() {
+    byte[] workload = Workloads.edited("smoke", "'online_share':1,'storms':[]");
+    RunPlan allOnline =
+        RunPlan.of(run.assignment().toBuilder().setWorkload(Protos.bytes(workload)).build());
+    Set<UserId> former = new HashSet<>();
+
+    new Genesis(allOnline, cast)
+        .derive(ward, step -> former.addAll(step.state().access().members().keySet()));
+
+    Population all = allOnline.population();
+    Arrays.stream(all.members(ward)).mapToObj(cast::name).forEach(former::remove);
+    assertThat(IntStream.range(0, all.devices()).filter(all::startsOnline))
+        .map(device -> cast.name(all.owner(device)))
+        .filteredOn(former::contains)
+        .as("former members who are online")
+        .isEmpty();
   }
 
   @Test

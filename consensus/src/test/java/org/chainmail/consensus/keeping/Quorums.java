@@ -10,19 +10,19 @@ import java.util.stream.Collectors;
  *
  * @param zones one to three, with as many keepers in each, and the witness first
  */
-public record Quorums(List<List<String>> zones) {
-  public Quorums {
+record Quorums(List<List<String>> zones) {
+  Quorums {
     if (zones.stream().map(List::size).distinct().count() != 1) {
       throw new IllegalArgumentException("each zone needs as many keepers, unlike " + zones);
     }
   }
 
-  public Set<String> all() {
+  Set<String> all() {
     return zones.stream().flatMap(List::stream).collect(Collectors.toSet());
   }
 
   /** As many as are left when a zone is lost, or the witnesses, which need no authority host. */
-  public boolean allowAReceipt(Set<String> keepers) {
+  boolean allowAReceipt(Set<String> keepers) {
     long count = zones.stream().flatMap(List::stream).filter(keepers::contains).count();
     return count >= Math.max(1, zones.size() - 1) * (long) zones.getFirst().size()
         || zones.stream().allMatch(zone -> keepers.contains(zone.getFirst()));
@@ -34,7 +34,7 @@ public record Quorums(List<List<String>> zones) {
    *
    * @param suspects those whose processes are not known to have run on
    */
-  public boolean exposeEveryReceipt(Set<String> heard, Set<String> suspects) {
+  boolean exposeEveryReceipt(Set<String> heard, Set<String> suspects) {
     Set<String> unheard = Sets.difference(all(), heard);
     return unheard.isEmpty()
         || zones.stream()

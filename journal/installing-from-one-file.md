@@ -52,3 +52,44 @@ with the credential decrypted by the real `systemd-creds`. So the units' sandbox
 | A cluster that 0.6.0's programs installed by hand | Took a new node through `apply` while 0.6.0's authority ran, and then went from one host of the authority to three |
 
 A `join` that got SIGKILL while it tuned [left the trial cluster running](bugs/bug-killed-tuning-left-its-cluster.md).
+
+## A trial from the manual alone
+
+Nine hosts were installed from the archive and its manual, without reading the source, just before 0.7.0.
+
+| | What stood in for it |
+|---|---|
+| A host | A loopback address, a folder, and its own copy of the archive. `join --dir`, since the machine's `/etc` and users were to stay as they were |
+| systemd | Each unit's command, run by hand as root, with heaps of 1 GiB and four cores between them |
+| The proxy | nginx 1.22 on the generated file, with other paths, another port, one worker and a self-signed certificate |
+| Phones | Three profiles of headless Chromium |
+
+| Commands, as the manual gives them | |
+|---|---|
+| Unpack, `export`, copy the example, edit it, `apply --new` | 5 |
+| One line for each host | 9 |
+| Until `The cluster is running.` | **14**, against a target of 15 |
+| Moving the keys | 1, or 2 for the separate safes that the manual asks for. Editing the shell's profile is one more, so a strict count is **17** |
+| Not counted | Nine starts that systemd would have made. Browsers take about six more: export the page, `chmod`, three copies and a reload |
+
+It worked the first time, in under three minutes from `apply --new`, without `tune`. So did the chat on the command line and in the page, `page check`, a fourth node, and `--check` for each kind of server.
+`cluster.toml` was read with CRLF, with a byte-order mark and as UTF-16. A wrong table or key, an open quote, and a repeated name or address were each refused with their line. A cut or mistyped token was refused.
+In the page, two people took one alert at once and all three named the same taker. It was given back and taken again. With all four servers of one zone killed, chat went on, an urgent message was acknowledged, and an alert went on to its role and was taken there.
+
+| What went wrong | Now |
+|---|---|
+| A used token on a fresh host waited without a word, while `apply` said that the cluster was running | `join` says how to get another. It cannot refuse, since only the operator's folder knows that the token is used |
+| Without `CHAINMAIL_CLUSTER`, commands told an operator to run `chainmail up` | They name the variable too |
+| `host = "127.16.0.320"` was taken for a name | Refused |
+| Each host of the authority logged that it served at the first host's address | It logs its own port |
+| Each node logged a warning from Micrometer at every start | That logger is quiet |
+| The manual's folder `chainmail-page` matched its own pattern `chainmail-*/`, and broke the `PATH` | The folder is `page` |
+| Uncommenting `backup` without its heading gave "'backup' is not a setting" | The example says to uncomment both. The error still does not name the table |
+| The manual left out the proxy's host, the removal of its trial users, changing settings after `join --dir`, and how a clinician chooses an alert's time and role | Added |
+| `apply` printed `The cluster is running.` with a zone dead | Unchanged, and the manual says so |
+| One node logged `ERROR … Fail to run ConfigurationChangeDone … Leader stepped down`, once, around the shard's creation | Not looked into. The cluster was healthy |
+| `cluster status` shows no zone or address for witnesses and the authority's hosts | Unchanged |
+
+A wrong guess: the authority started with another `CHAINMAIL_ACCOUNT_KEY`, which looked like a key that was not encrypted. The sealed file names the account key that it was made with, and that was still there.
+
+Not tried: `ssh`, `join` without `--dir`, systemd, DNS names for servers, firewalls, Prometheus, a bucket, a sign-in provider, completing a `--rejoin`, and any push or sound.

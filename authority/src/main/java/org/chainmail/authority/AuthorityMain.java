@@ -68,7 +68,7 @@ public final class AuthorityMain {
     server.bindTo(registry);
     server.watchDiskOf(data);
     new DiskSpaceMetrics(data.toFile()).bindTo(registry);
-    LOG.info("Serving {} at {}", server.anchor(), server.address());
+    LOG.info("Serving {} on port {}", server.anchor(), server.port());
     if (config.browsers().pagePort().isPresent()) {
       Site site = Site.of(server.anchor(), server.site());
       PageServer page =

@@ -125,6 +125,10 @@ public final class AuthorityServer implements AutoCloseable {
     return advertised().getFirst();
   }
 
+  int port() {
+    return server.port();
+  }
+
   TrustAnchor anchor() {
     return service.authority().anchor();
   }

@@ -174,6 +174,8 @@ class ClusterFileTest {
           n4 = "x"                                     | line 13: 'n4' must be a [table]
           n4 = { host = "x:7400" }                     | line 13: 'host' must be a name or an address
           n4 = { host = "x;y" }                        | line 13: 'host' must be a name or an address
+          n4 = { host = "10.0.0.320" }                 | line 13: 'host' is not a valid IP address
+          n4 = { host = "10.0.32" }                    | line 13: 'host' is not a valid IP address
           n4 = { host = "x", job = "witness" }         | line 13: 'job' must be both, gateway or store
           n4 = { host = "x", peer_port = 7400 }        | line 13: 'n4' uses one port twice
           n4 = { host = "N1.test" }                    | line 13: 'n4' has the same host and port as n1

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.chainmail.cluster.install.ClusterFile;
 import org.chainmail.connectors.operations.Exit;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +88,14 @@ class InstallIT {
     }
     assertThat(applying.succeeds().err()).contains("Move the keys in");
     Files.move(folder.resolve("safe"), folder.resolve("vault"));
+    assertThat(servers.get("n1").err()).doesNotContain("MeterRegistry");
+    int portOfA2 = ClusterFile.load(file).named("a2").port();
+    await()
+        .atMost(Typed.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(servers.get("a2").err())
+                    .containsPattern("Serving authority .*" + portOfA2));
 
     join("n1", offline).succeeds();
     assertThat(apply().succeeds().lines()).as("no token, the second time").hasSize(1);

@@ -54,6 +54,7 @@ class MainTest {
           up --dir HERE --port 65530             | 1 | would pass 65535
           node HERE/none.toml                    | 1 | there is no file at
           cluster resume --at a:1,b:2 --dir HERE | 1 | There is no cluster in
+          cluster status --dir HERE              | 1 | set CHAINMAIL_CLUSTER
           """)
   void aMistakeIsNamed(String words, int status, String message) {
     assertThat(run(words)).isEqualTo(status);

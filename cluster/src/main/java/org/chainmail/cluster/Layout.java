@@ -200,7 +200,7 @@ record Layout(int version, int shards, int replicas, String nodeSettings, List<P
       return JSON.treeToValue(tree, Layout.class);
     } catch (NoSuchFileException e) {
       throw new ClusterException(
-          "There is no cluster in %s. Start one with 'chainmail up', or give its --dir."
+          "There is no cluster in %s. Start one with 'chainmail up', or give its --dir. To operate an installed cluster, set CHAINMAIL_CLUSTER to its cluster.toml."
               .formatted(dir),
           e);
     } catch (JacksonException e) {

@@ -51,6 +51,8 @@ public record ClusterFile(
 
   private static final Pattern HOST = Pattern.compile("[\\w:][\\w.:-]{0,252}");
 
+  private static final Pattern DOTTED_NUMBERS = Pattern.compile("\\d+\\.[\\d.]+");
+
   private static final Pattern IMAGE = Pattern.compile("\\w[\\w.:/@-]*");
 
   public static ClusterFile load(Path file) throws IOException {
@@ -149,6 +151,9 @@ public record ClusterFile(
 
   private static String hostIn(Settings table, String key) throws Settings.Mistake {
     String typed = table.string(key);
+    if (DOTTED_NUMBERS.matcher(typed).matches() && !InetAddresses.isInetAddress(typed)) {
+      throw table.mistake(key, "is not a valid IP address");
+    }
     return MalformedException.orEmpty(() -> Optional.of(Addresses.parseHost(typed)))
         .filter(HOST.asMatchPredicate())
         .orElseThrow(() -> table.mistake(key, "must be a name or an address, without a port"));

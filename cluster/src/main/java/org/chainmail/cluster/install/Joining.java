@@ -83,8 +83,11 @@ public final class Joining {
       record(Optional.of(seed));
       SigningKey key = new SigningKey(Ed25519.fastest(), seed.bytes());
       acceptor.execute(() -> accept(listener, key));
+      // Only the operator's folder knows that a token is used, and 'apply' then dials nobody.
       tell.accept(
-          "%s is waiting on port %d for the operator's 'chainmail cluster apply'."
+          """
+          %1$s is waiting on port %2$d for the operator's 'chainmail cluster apply'.
+          If this token has already joined a host, get another from 'chainmail cluster apply --rejoin %1$s'."""
               .formatted(token.name(), token.port()));
       stored.get(left.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {

@@ -43,6 +43,7 @@ class JoinTest {
   @TempDir Path folder;
   private final List<Thread> joins = new ArrayList<>();
   private volatile Instant now = Instant.now();
+  private volatile String lastNews = "";
   private final InstantSource clock = () -> now;
   private Authority authority;
   private AuthorityServer server;
@@ -121,6 +122,16 @@ class JoinTest {
     assertThat(client.certificates(new UserId("n1"))).hasSize(1);
     assertThat(folder.resolve("other/authority-key")).doesNotExist();
     assertThat(folder.resolve("other/identity")).doesNotExist();
+  }
+
+  @Test
+  void aHostWithAUsedTokenIsToldHowToGetAnother() throws Exception {
+    JoinToken token = tokens.issue(node, false);
+    joinFully(node, token, "first");
+
+    var _ = begin(token, "second");
+
+    assertThat(lastNews).contains("chainmail cluster apply --rejoin n1");
   }
 
   @Test
@@ -261,7 +272,14 @@ class JoinTest {
   }
 
   private Joining joining(JoinToken token, Installation here, Runnable onNews) {
-    return new Joining(token, here, clock, _ -> onNews.run());
+    return new Joining(
+        token,
+        here,
+        clock,
+        news -> {
+          lastNews = news;
+          onNews.run();
+        });
   }
 
   private Installation in(String place, Kind kind) {

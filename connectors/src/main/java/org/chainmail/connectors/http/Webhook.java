@@ -47,10 +47,6 @@ public final class Webhook {
   /** Standard Webhooks recommends 15 to 30 s. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** Far shorter than it recommends, since people may be waiting for what the receiver does. */
-  private static final long LONGEST_PAUSE_MILLIS = 15_000;
-
-  private static final long FIRST_PAUSE_MILLIS = 250;
   private static final int LONGEST_RETRY_AFTER_SECONDS = 300;
   private static final int GONE = 410;
 
@@ -104,23 +100,27 @@ public final class Webhook {
 
   /** Returns only if the receiver says that it is gone. */
   public void run() throws InterruptedException {
-    long pauseMillis = FIRST_PAUSE_MILLIS;
+    WebhookPauses pauses = new WebhookPauses();
     while (true) {
+      int takenBefore = taken.size();
       Failure failure = deliverMore().orElse(null);
       if (failure == null) {
-        pauseMillis = FIRST_PAUSE_MILLIS;
+        pauses.onSuccess();
         report(null, "The webhook takes events again.");
       } else if (failure.status == GONE) {
         report(failure.why, "The webhook answered 410, so nothing is posted until the next start.");
         return;
       } else {
-        report(failure.why, "The webhook has yet to take an event, which is kept: " + failure.why);
         // Java's client would keep a connection that a firewall has forgotten.
         http.shutdownNow();
         http = connections.build();
-        long jittered = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
-        Thread.sleep(Math.max(jittered, failure.retryAfter.toMillis()));
-        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+        long pauseMillis = pauses.afterFailure(taken.size() > takenBefore, failure.status != 0);
+        if (pauseMillis > 0) {
+          report(
+              failure.why, "The webhook has yet to take an event, which is kept: " + failure.why);
+          long jittered = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
+          Thread.sleep(Math.max(jittered, failure.retryAfter.toMillis()));
+        }
       }
     }
   }

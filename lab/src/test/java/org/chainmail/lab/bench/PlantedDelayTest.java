@@ -28,13 +28,14 @@ class PlantedDelayTest {
   private static final Duration PLANTED = Duration.ofMillis(400);
   private static final String STAGE = "replicating and syncing";
 
+  /** Light, since a generator that fell behind on a busy machine would rightly get the blame. */
   private static final String WORKLOAD =
       """
-      'users': 200, 'membership': [], 'churn': {'per_s': 0, 'away_s': [[0, 0, 1]]},
-      'kinds': [{'name': 'pair', 'count': 3000, 'members': [[2, 2, 1]], 'history': 0,
+      'users': 80, 'membership': [], 'churn': {'per_s': 0, 'away_s': [[0, 0, 1]]},
+      'kinds': [{'name': 'pair', 'count': 1000, 'members': [[2, 2, 1]], 'history': 0,
         'traffic_share': 1, 'zipf': 0, 'new_share': 0, 'hubs': 0, 'hub_share': 0, 'pinned': true}],
-      'phases': [{'name': 'warm', 'seconds': 4, 'rate': 100, 'rate_end': 100, 'measured': false},
-        {'name': 'steady', 'seconds': 10, 'rate': 100, 'rate_end': 100, 'measured': true}]
+      'phases': [{'name': 'warm', 'seconds': 15, 'rate': 30, 'rate_end': 30, 'measured': false},
+        {'name': 'steady', 'seconds': 12, 'rate': 30, 'rate_end': 30, 'measured': true}]
       """;
 
   @TempDir Path folder;

@@ -129,7 +129,7 @@ final class Gossip {
             .addAllUnreachedWitnesses(replicas.isEmpty() ? List.of() : outside.silentWitnesses())
             .addAllCrowded(hubs.contains(self) ? Crowding.crowdedShards(map, reports) : List.of())
             .setNeighbourMicros(
-                hubs.contains(self)
+                hubs.contains(self) && listener.reportsItsDelay()
                     ? Remoteness.neighbourMicros(self, map, links::distanceNanos)
                     : 0)
             .addAllUnreachable(peers.stream().filter(node -> !links.isUp(node)).toList())

@@ -1,7 +1,6 @@
 package org.chainmail.lab.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.get;
@@ -22,7 +21,6 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.MemoryStore;
-import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Server;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -58,10 +56,7 @@ class FailoverTest {
     }
     // The thawed node may still say so from before, while the others shun it.
     for (Server node : hospital.cluster().nodes()) {
-      await()
-          .atMost(Hospital.PATIENCE)
-          .ignoreException(ClusterException.class)
-          .until(() -> hospital.cluster().statusOf(node).getSettled());
+      eventually(() -> hospital.cluster().statusOf(node).getSettled());
     }
     Server killed = nodeOf(cable);
     try {

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,8 +44,12 @@ class GatewaysAndStoresTest {
           .containsExactlyInAnyOrder("n1", "n2", "n3");
 
       Server gateway = cluster.gateways().getFirst();
-      assertThat(cluster.statusOf(gateway).getNodesList()).allMatch(NodeStatus::getUp);
-      assertThat(gateway.log()).content().contains("Link to n1 is up").doesNotContain("Link to n5");
+      eventually(
+          () ->
+              cluster.statusOf(gateway).getNodesList().stream().filter(NodeStatus::getUp).count()
+                  == 5);
+      eventually(() -> Files.readString(gateway.log()).contains("Link to n1 is up"));
+      assertThat(gateway.log()).content().doesNotContain("Link to n5");
 
       cluster.enroll("ann", folder.resolve("ann"));
       cluster.enroll("ben", folder.resolve("ben"));

@@ -42,6 +42,7 @@ import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
+import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -308,6 +309,7 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(10))
         .atMost(PATIENCE)
+        .ignoreException(ClusterException.class) // Nodes may be too slow to give their status.
         .until(condition);
   }
 }

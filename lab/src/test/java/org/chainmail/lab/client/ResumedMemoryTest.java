@@ -17,6 +17,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.store.MemoryStore;
+import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.storage.Disk;
@@ -78,6 +79,7 @@ class ResumedMemoryTest {
     await()
         .during(Duration.ofSeconds(2))
         .atMost(Hospital.PATIENCE)
+        .ignoreException(ClusterException.class)
         .until(
             () -> hospital.cluster().status().getShards(ward.id().shard()).getWaitsFor(),
             other::equals);
@@ -168,6 +170,7 @@ class ResumedMemoryTest {
     await()
         .during(Duration.ofSeconds(2))
         .atMost(Hospital.PATIENCE)
+        .ignoreException(ClusterException.class)
         .until(
             () ->
                 give.settled().isDone()

@@ -19,7 +19,7 @@ const withDuty = (person) => html`${named(person)}${absenceOf(person.user) ? " (
 export const whoHolds = ({ holder, backup }) =>
   holder
     ? html`Held by ${withDuty(holder)}${backup ? html`, backup ${withDuty(backup)}` : nothing}`
-    : "Nobody holds it, so everyone on its rota is called";
+    : "Nobody holds this role, so everyone on its rota is called";
 
 /** Finds a role to write to, and lets those on its rota hand it over. */
 export function onCall() {

@@ -6,8 +6,8 @@ import static org.chainmail.lab.chaos.Scene.NURSE;
 import static org.chainmail.lab.chaos.Scene.NURSES;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.cluster.Server;
@@ -92,11 +92,11 @@ class LeaderLossTest {
       var _ = scene.send(DOCTOR);
       scene.awaitShown(NURSE, next);
       scene.awaitOffline(DOCTOR);
-      // The retry is answered in one round trip, and catching up, which would end it, takes two.
-      List<String> nodes = Rig.names(scene.rig.nodes());
-      scene.rig.network().delay("host0", nodes, Duration.ofMillis(200));
-      scene.rig.network().mend("host0", nodes);
+      // Catching up would end the retry.
+      Path gate = Files.createFile(ReadGate.fileIn(folder));
+      scene.rig.network().mend("host0", Rig.names(scene.rig.nodes()));
       scene.awaitShown(NURSE, next + 1);
+      Files.delete(gate);
       Judgement judgement = scene.rig.end();
       assertThat(judgement.broken()).as(judgement.report()).contains(Promise.EXACTLY_ONCE);
     }

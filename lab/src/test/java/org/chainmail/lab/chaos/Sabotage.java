@@ -29,8 +29,6 @@ enum Sabotage {
   RETURNING_REPLICA_RULE_OFF,
   DEDUPLICATION_OFF;
 
-  private static final long SLOW_READ_MILLIS = 2000;
-
   Launch launch(Path folder) throws IOException {
     Path classes = folder.resolve("sabotage");
     switch (this) {
@@ -49,7 +47,11 @@ enum Sabotage {
         rewrite(classes, "org.chainmail.relay.shard.Sequencer", "route", forgetLastSeq());
         // A replayed push or a read could show the sender its run before its retry is answered.
         rewrite(classes, "org.chainmail.relay.shard.Trails", "between", returnEmpty());
-        rewrite(classes, "org.chainmail.relay.shard.Leadership", "read", sleepFirst());
+        rewrite(
+            classes,
+            "org.chainmail.relay.shard.Leadership",
+            "read",
+            passFirst(ReadGate.fileIn(folder)));
         // After a break a device would read what it has missed before it signs again.
         rewrite(classes, "org.chainmail.device.sending.ConditionCheck", "maySign", answer(true));
       }
@@ -98,13 +100,15 @@ enum Sabotage {
             code -> code.invokestatic(optional, "empty", MethodTypeDesc.of(optional)).areturn()));
   }
 
-  private static CodeTransform sleepFirst() {
+  private static CodeTransform passFirst(Path gate) {
     return new CodeTransform() {
       @Override
       public void atStart(CodeBuilder code) {
-        code.loadConstant(SLOW_READ_MILLIS)
+        code.loadConstant(gate.toString())
             .invokestatic(
-                ClassDesc.of(Thread.class.getName()), "sleep", MethodTypeDesc.ofDescriptor("(J)V"));
+                ClassDesc.of(ReadGate.class.getName()),
+                "pass",
+                MethodTypeDesc.ofDescriptor("(Ljava/lang/String;)V"));
       }
 
       @Override

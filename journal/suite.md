@@ -28,3 +28,6 @@ processor time, and 3.7 to 4.2 with `-XX:TieredStopAtLevel=1` and fewer threads.
 Another is to start the tests that need no page while that compiles: the build takes nearly two minutes, on few cores.
 
 **What failed.** The tests of upgrades first built the last release themselves, which took over three minutes beside a full queue, and timed out. It is now built beside this one.
+
+**The page's compiler.** It is the longest step of the build, and the tests wait for it. With Java's optimising compiler and the parallel collector it took 59 s, against 86 s without, side by side on a shared machine, once. That costs 33 s more of
+processor time, on cores that are idle then.

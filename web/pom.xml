@@ -95,8 +95,8 @@
               <executable>${java.home}/bin/java</executable>
               <classpathScope>compile</classpathScope>
               <arguments>
-                <argument>-XX:+UseSerialGC</argument>
-                <argument>-XX:TieredStopAtLevel=1</argument>
+                <argument>-XX:+UseParallelGC</argument>
+                <argument>-XX:ParallelGCThreads=4</argument>
                 <argument>-Dsite.readable=${site.readable}</argument>
                 <argument>-classpath</argument>
                 <classpath/>

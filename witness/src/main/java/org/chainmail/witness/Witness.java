@@ -78,6 +78,9 @@ public final class Witness implements AutoCloseable {
   private final WitnessService service;
   private final WebSocketServer server;
 
+  /** The first peer can be admitted, and so have this dial itself, before the server is known. */
+  private final CompletableFuture<Integer> port = new CompletableFuture<>();
+
   /** Starts listening. */
   public Witness(
       WitnessConfig config,
@@ -158,6 +161,7 @@ public final class Witness implements AutoCloseable {
       release();
       throw e;
     }
+    port.complete(server.port());
     // Devices that hear nothing dial elsewhere, so a crowd that starved these loops would grow.
     List<Pulse> serving = List.of(new Pulse(sockets.next()), new Pulse(owner.next()));
     server.letUrgentDialsPass(() -> serving.stream().allMatch(Pulse::isPrompt));
@@ -219,7 +223,7 @@ public final class Witness implements AutoCloseable {
   }
 
   public int port() {
-    return server.port();
+    return port.join();
   }
 
   /** See {@link WitnessService#whyNotReady}. */

@@ -30,7 +30,8 @@ final class PanelChoice {
     }
 
     List<String> order = new ArrayList<>(zones.keySet());
-    Collections.rotate(order, -shard);
+    // Conversations are owned by the first witnesses of the list, so the last have time to spare.
+    Collections.rotate(order, SIZE + shard);
     order.sort(
         Comparator.<String, Boolean>comparing(gone::contains)
             .thenComparing(it -> !present.contains(it)));

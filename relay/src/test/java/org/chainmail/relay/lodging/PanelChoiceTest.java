@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A witness is its zone's letter and a number, as in "a:1". */
 class PanelChoiceTest {
   private static final String SIX = "a:1 a:2 b:1 b:2 c:1 c:2";
+  private static final String NINE = "a:1 b:1 c:1 a:2 b:2 c:2 a:3 b:3 c:3";
 
   @Test
   void newPanelsSpanTheZonesAndShareTheWitnessesOut() {
@@ -25,6 +26,15 @@ class PanelChoiceTest {
       used.addAll(panel);
     }
     assertThat(used).hasSize(6);
+  }
+
+  /** Those are the ones that own conversations, two for each shard. */
+  @Test
+  void newPanelsSpareTheFirstWitnessesWhereThereAreOthers() {
+    for (int shard = 0; shard < 2; shard++) {
+      assertThat(PanelChoice.of(shard, List.of(), listed(NINE), Set.of()))
+          .doesNotContain("a:1", "b:1", "c:1", "a:2");
+    }
   }
 
   @ParameterizedTest
@@ -40,7 +50,7 @@ class PanelChoiceTest {
           a:1 b:1 c:1, a:1 a:2 b:1 c:2,         '',      a:1 b:1 c:2
           a:1 b:1 c:1, a:1 a:2 b:1 b:2 c:1 c:2, c:1,     a:1 b:1 c:2
           a:1 b:1 c:1, a:1 a:2 b:1 b:2 c:1 c:2, c:1 c:2, a:1 b:1 c:1
-          a:1 a:2 a:3, a:1 a:2 a:3 b:1 c:1,     '',      a:1 a:3 b:1
+          a:1 a:2 a:3, a:1 a:2 a:3 b:1 c:1,     '',      a:2 a:3 b:1
           """)
   void aPanelChangesAsLittleAsItMust(String present, String listed, String gone, String chosen) {
     assertThat(PanelChoice.of(0, split(present), listed(listed), Set.copyOf(split(gone))))

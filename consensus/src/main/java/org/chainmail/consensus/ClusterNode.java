@@ -101,6 +101,7 @@ final class ClusterNode implements Links.Receiver {
             listener::floorBytes,
             this::reportSoon,
             options.outside(),
+            options.silentReplica(),
             meters);
     ShardMachine.Factory machines =
         (group, folder, replica) ->

@@ -31,6 +31,7 @@ import org.chainmail.consensus.placement.MapTenants;
 import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.SlowNodes;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class RaftCluster implements Cluster {
       Map<String, InetSocketAddress> addresses,
       Predicate<Hash> isRevoked,
       OutsideRecord outside,
+      SilentReplica silentReplica,
       long snapshotEveryBytes,
       Optional<BackupPlan> backup) {}
 

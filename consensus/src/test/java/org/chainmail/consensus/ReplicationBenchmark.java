@@ -29,6 +29,7 @@ import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Ports;
@@ -113,6 +114,7 @@ public final class ReplicationBenchmark {
                   Map.of(),
                   _ -> false,
                   OutsideRecord.NONE,
+                  SilentReplica.WAIT,
                   0,
                   Optional.empty()),
               new SimpleMeterRegistry());

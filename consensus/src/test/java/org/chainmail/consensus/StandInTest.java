@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.google.common.collect.Maps;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ReplicaStatus.State;
 import org.chainmail.consensus.keeping.Terms;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -43,6 +46,7 @@ class StandInTest {
   void create(@TempDir Path folder) throws IOException {
     cluster = new TestCluster(folder, 16_384);
     cluster.outside = node -> witness.of(node, OutsideRecord.NONE);
+    cluster.silentReplica = SilentReplica.WITNESSES;
     witness.members = TestKeepers.NAMES;
     witness.keepers = keepers::of;
     cluster.create(3, 1).commit(0, "admit");
@@ -100,6 +104,25 @@ class StandInTest {
     cluster.heal();
     other.restoreDisk(old);
     keepers.set("w1", Kept.NOTHING);
+    rest.forEach(this::start);
+    assertThatTheRestWait();
+
+    start(silent);
+
+    assertAllHold("admit", "obs", "dose");
+  }
+
+  @Test
+  void unlessAllAskForItAnOldDiskLosesNothingThoughEveryWitnessWentBackToo() throws IOException {
+    witness.ignoresWords = true;
+    Map<String, Kept> before = Maps.toMap(TestKeepers.NAMES, keepers::at);
+    Path old = commitOnTwoDisks("dose", _ -> false);
+    await().until(() -> keepers.latest().tail().isEmpty());
+    silent.crash();
+    cluster.heal();
+    other.restoreDisk(old);
+    before.forEach(keepers::set);
+    other.silentReplica = SilentReplica.WAIT;
     rest.forEach(this::start);
     assertThatTheRestWait();
 

@@ -24,6 +24,7 @@ import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Ports;
@@ -36,6 +37,7 @@ final class TestCluster implements AutoCloseable {
   final Issuer issuer = Issuer.generate();
   final List<TestNode> nodes = new CopyOnWriteArrayList<>();
   Function<String, OutsideRecord> outside = _ -> OutsideRecord.NONE;
+  SilentReplica silentReplica = SilentReplica.WAIT;
   private final Path folder;
   private final long snapshotEveryBytes;
   private final List<Wire> wires = new ArrayList<>();
@@ -92,6 +94,7 @@ final class TestCluster implements AutoCloseable {
         new TestNode(
             issuer.newIdentity(Role.RELAY, name), spec, folder.resolve(name), snapshotEveryBytes);
     added.outside = outside.apply(name);
+    added.silentReplica = silentReplica;
     for (TestNode other : nodes) {
       route(added, other);
       route(other, added);

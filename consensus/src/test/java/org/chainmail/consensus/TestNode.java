@@ -30,6 +30,7 @@ import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.backup.BackupPlan;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.protocol.Hash;
@@ -48,6 +49,7 @@ final class TestNode implements Cluster.Listener {
   final Map<Integer, ListMachine> machines = new ConcurrentHashMap<>();
   private final long snapshotEveryBytes;
   volatile OutsideRecord outside = OutsideRecord.NONE;
+  volatile SilentReplica silentReplica = SilentReplica.WAIT;
   volatile Runnable beforeApplying = () -> {};
   volatile Optional<BackupPlan> backup = Optional.empty();
   volatile Level level = Level.NEWEST;
@@ -87,6 +89,7 @@ final class TestNode implements Cluster.Listener {
                 routes,
                 revoked::contains,
                 outside,
+                silentReplica,
                 snapshotEveryBytes,
                 backup),
             meters);

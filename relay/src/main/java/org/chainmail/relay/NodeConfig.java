@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.directory.DirectoryLog;
@@ -38,6 +39,7 @@ public record NodeConfig(
     OptionalLong minFreeBytes,
     long maxUserBytes,
     int snapshotEveryBytes,
+    SilentReplica silentReplica,
     NodeBuckets.Addresses buckets,
     Contention.Policy contention) {
   public static NodeConfig load(Path file) throws IOException {
@@ -63,6 +65,7 @@ public record NodeConfig(
         "min_free_mib",
         "max_user_mib",
         "snapshot_every_bytes",
+        "silent_replica",
         "backup",
         "backup_keep_days",
         "files",
@@ -92,6 +95,7 @@ public record NodeConfig(
             : OptionalLong.empty(),
         (long) settings.integer("max_user_mib", 1, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         settings.integer("snapshot_every_bytes", 0, Integer.MAX_VALUE, 0),
+        settings.choice("silent_replica", List.of(SilentReplica.values())),
         NodeBuckets.Addresses.of(settings),
         Contention.Policy.named(settings.string("contention", Contention.Policy.OFFERS.name()))
             .orElseThrow(

@@ -213,6 +213,7 @@ public final class RelayNode implements AutoCloseable {
                 config.peers(), p -> InetSocketAddress.createUnresolved(p.getHost(), p.getPort()))),
         mirror.directory()::isRevoked,
         outside,
+        config.silentReplica(),
         config.snapshotEveryBytes(),
         buckets.backupPlan(config.directoryFile()));
   }

@@ -34,6 +34,7 @@ import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.replica.SilentReplica;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Level;
 import org.chainmail.wire.identity.Identity;
@@ -96,6 +97,7 @@ public final class HostGroup implements AutoCloseable {
                         it -> InetSocketAddress.createUnresolved(it.getHost(), it.getPort()))),
                 _ -> false,
                 OutsideRecord.NONE,
+                SilentReplica.WAIT,
                 SNAPSHOT_EVERY_BYTES,
                 Optional.empty()),
             meters);

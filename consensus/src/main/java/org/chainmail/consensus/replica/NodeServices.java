@@ -30,6 +30,7 @@ public record NodeServices(
     LongSupplier floorBytes,
     Runnable onRoleChange,
     OutsideRecord outside,
+    SilentReplica silentReplica,
     MeterRegistry meters) {
   /** Whether a shard is closed, and its conversations have nowhere to go on. */
   public boolean awaitsResumption(int shard) {

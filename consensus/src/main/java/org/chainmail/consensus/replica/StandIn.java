@@ -61,7 +61,8 @@ final class StandIn {
 
   /** Whether this replica has nothing against it. A shard that has a leader needs none. */
   boolean isWelcome() throws IOException {
-    return witnesses.areKeepers()
+    return context.services().silentReplica() == SilentReplica.WITNESSES
+        && witnesses.areKeepers()
         && context.services().reports().leader(context.group()).isEmpty()
         && !context.store().state().getRefilling()
         && !holdsAnUnappliedPanel();

@@ -72,7 +72,7 @@ This index lists the decisions that still hold. Some have been amended in part b
 - [holding-output](holding-output.md): The leader applies at once, and holds its output for the witnesses.
 - [receipts-in-one-round](receipts-in-one-round.md): Followers and witnesses sync in parallel: the rules and their model.
 - [early-words](early-words.md): How the servers implement those rules.
-- [standing-in](standing-in.md): Witnesses answer for a replica that stays down.
+- [standing-in](standing-in.md): Witnesses can answer for a replica that stays down, and why that is off by default.
 - [a-zone-that-stays-down](a-zone-that-stays-down.md): A proof that a zone which stays down after a power cut must be waited for.
 
 ## The witness

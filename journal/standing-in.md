@@ -63,6 +63,16 @@ The model has no words of the nodes' own. Those from before a leap now refute no
 
 An old disk could never cause a loss, whatever became of the witnesses. Now it can if, besides, the only other replica that has the message is silent, and *both* witnesses that heard of it have gone back too. That world looks just like the power cut, so no design avoids it.
 
+**So it is off by default.** At first it was always on, with that limit written beside the promise. But the aim was to come back by itself *with no promise weaker*, and for this case the two cannot both be had.
+
+| Option | Verdict |
+|---|---|
+| Always on, with the limit stated | A hospital that reverts its machines to last night's snapshots, and leaves one off, could lose a saved message that 0.6.0 kept |
+| Delete it | A hospital that takes no snapshots would wait for a person after every such power cut |
+| **Off, unless every node has `silent_replica = "witnesses"`** | Chosen. Each replica that answers must welcome a stand-in, so one node with the default keeps the wait. `cluster vouch` ends it |
+
+`StandInTest` has that world. With the setting on every node, the two go on without the message.
+
 If the same nodes stand in twice for one absent replica and their own disks have gone back in between, the first note is replaced. Should the shard then close, that replica may keep an entry that was overruled.
 
 ## One witness that stays down must be waited for

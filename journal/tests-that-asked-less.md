@@ -117,7 +117,7 @@ The change is justified: the two dates are by different clocks, so the strike-ou
 
 Four promises changed.
 
-- **A replica with an old disk causes no loss.** Weaker in one case, at level 4. If the only other replica with a message is silent, and both witnesses that heard of it were rolled back too, the shard now [goes on without it](standing-in.md#what-it-costs), where 0.6.0 waited. That is the price of coming back after a power cut. The guarantee and the changelog state it.
+- **A replica with an old disk causes no loss.** It had become weaker in one case, at level 4. If the only other replica with a message was silent, and both witnesses that heard of it were rolled back too, the shard [went on without it](standing-in.md#what-it-costs), where 0.6.0 waited. The default now waits again.
 - **Marks.** Different, and weaker in one way: the ward no longer sees only the values that stand, and must follow a mark. 0.6.0 did not keep that promise. What is promised now can be checked exactly, and is.
 - **`cluster vouch`.** No weaker unless an operator gives her word. The promise about rollbacks did not name that limit in its own row, and now does.
 - **A first message that waits for a shard.** 0.6.0 waited so too on a device that had just started, and did not say so. Only the wait after a growth is new, and without it two people [got two chats](bugs/bug-two-chats-after-a-grow.md). It does not come from the one queue, and `OneChatTest` now shows that it holds up no send to a ward.

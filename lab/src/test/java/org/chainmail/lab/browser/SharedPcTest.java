@@ -174,6 +174,8 @@ class SharedPcTest extends BrowserTest {
   private void leaveAMessageAndChangeThePhrase() throws IOException {
     leaveAMessage();
     Tab again = phone.another(site.address());
+    // Until it has connected, it cannot show that it is new, and asks for an invitation.
+    assertThat(again.line("Triage")).isVisible();
     again.find(".me").click();
     again.press("Add a spare key");
     makePhrase(again);

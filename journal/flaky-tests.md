@@ -123,3 +123,57 @@ it depend on which JVMs happened to be ended.
 
 Smaller blocks would leave a cluster no room to grow into. Releasing a block when its cluster closes would take it from
 tests that open the cluster again.
+
+## A ward founded before the relay had answered
+
+`OldRevocationTest` waited for a new device to know of a revocation, took it offline, and had it found a ward. The test was
+at fault. A witness passes revocations on too, and a device that has never heard from the relay does not know the shards, so
+its founding rightly waits. With the relay's thread slowed, the test failed 3 times in 3, as it had in the suite. It now waits
+for the device to catch up, and passed 10 times in 10. We read every other test that takes a device offline, and slowed in
+turn the relay, the witness and the devices under each story of the lying relay. Three more had leant on start-up, and so had a browser's test (below).
+
+## A search with slow threads
+
+The agent above had missed that race: its pauses were too short, and did not come several times in a row for one thread. So we
+paused threads from outside Java, with a throwaway library that wrapped `epoll_wait`, the waits and signals of condition
+variables, writes and syncs. For a few seconds at a time it slowed some threads, or all that share a name, by up to 80 to 400 ms
+at each of those calls. It reached the servers and commands too. Slowing one named kind of thread throughout found races of
+start-up soonest. The search ran on 14 shared cores, at a load of 90 to 290.
+
+| Classes | Runs of a class | Failed |
+|---|---|---|
+| 39 of the lying relay | 1,294 | 8 |
+| 151 other short ones | 2,031 | 2 |
+| 20 of `consensus`'s clusters | 174 | 5 |
+| 65 of `lab`'s clients, fault runs and benchmarks | 71 | 9 |
+| 55 of the browsers | 56 | 1 |
+| 67 of the commands | 70 | 1, which the search's own class path caused |
+
+Most of the long classes ran only once, so rarer races remain there. `DamagedFilesTest` and `InBrowsersTest` did not run.
+
+| Test | Cause | Now |
+|---|---|---|
+| `ReturningServerTest` | The product: [a server that hung up during a revocation](bugs/bug-hang-up-during-a-revocation.md) was not waited for | It is |
+| `FormerRulerTest` | The product: [a witness that was dialled as it started](bugs/bug-witness-dialled-as-it-started.md) served nobody | It serves |
+| `SharedPcTest` | A tab that had yet to connect could not show that it was new, and asked for an invitation. That was so for 6 new tabs in 48 | It waits for the tab to list a ward |
+| `StandInTest`, and by reading many in `consensus` | Nodes were crashed in turn, and the rest elected a leader or shunned the first meanwhile | `crashAtOnce` hides the closing of connections until all are down |
+| `StandInTest`, `UnwitnessedLeaderTest` | The lead moved in the middle of a story, because one node seemed slower or more remote. 15 ms or 6 ms is enough for that | Nodes of one process report neither. `HandoverRuleTest`, `PlannerTest` and `SlowNodeTest` cover those rules |
+| `WithholdingTest` | A device closed, and its 2 s ran out, while the witness was still greeting it | Stories with one witness begin once it has both members' heads |
+| `ReturningDeviceTest` | A witness that took a whole round of 200 ms to list a new connection left its check unanswered | Its round is 3 s |
+| `WitnessTest` | A check that ended unanswered was taken to have handed a head over | It waits until a witness shows the head |
+| `DirectoryTest` | A handshake took over 500 ms, after which a second host is rightly dialled | It forbids a call before then, where it forbade any |
+| `ContinuousBackupTest` | A slow search of the bucket came before the snapshot, and the next is put off by 500 times as long | The bucket is down until there is a snapshot |
+| `ContinuousBackupTest` | A last write outlasted its node, and the folder could not be deleted | The test waits for it |
+| `RelinkTest` | If the rival took over 500 ms, the loser repeated its first try and then waited for an offer. With 2 s planted it failed, and now passes 5 times in 5 | Its soundings are dropped too |
+| `LeaderLossTest` | The sabotaged relay's read of 2 s still won against the retry | Reads wait until the retry has landed |
+| `LostSiteTest` | Nodes that had just started missed the 3 s for a status, which ended a wait | The wait goes on |
+| `BenchCommandTest` | The untimed rehearsal had 30 s to finish. On two shared cores it failed | It has 3 minutes, and passed there. On one core it still fails |
+| `PlantedDelayTest` | The generator fell behind, and rightly got the blame | 30 sends a second, for 100, after a longer warm-up. On one core it still fails |
+| `FailoverTest` of `lab` | A shard had no leader for 116 s, while one node was dead and another had just been thawed. The logs were lost, and 10 more runs passed. We guess that the thawed node called the cluster settled from before, while it was shunned, but 6 tries did not show that | It waits for every node to say so. The cause is not known |
+
+Our first wait for both heads asked the witness once. Among three witnesses that are still finding each other an ask can be
+dropped, so it failed twice in the search itself.
+
+We put the rest down to starvation, and changed nothing: `SiteLossTest` and `SecondRestartTest`, whose nine to twelve
+processes had about a core between them, `SituationsTest`, which outlasted the search's limit, and `FramingTest`, whose own
+thread was slowed until it could not flood the witness. The tests of `bench` and the fault runs need about two cores each.

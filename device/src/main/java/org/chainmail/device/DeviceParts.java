@@ -10,6 +10,7 @@ import org.chainmail.client.content.Place;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.RecentAuthors;
+import org.chainmail.device.chain.RecentDates;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.chain.WardParts;
 import org.chainmail.device.content.ReadMarkKeeper;
@@ -213,6 +214,7 @@ final class DeviceParts {
             steps,
             store,
             new RecentAuthors(store),
+            new RecentDates(),
             relay,
             requests,
             listeners,

@@ -58,6 +58,7 @@ public final class ConversationState {
       Steps steps,
       DeviceStore store,
       RecentAuthors authors,
+      RecentDates dates,
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
@@ -230,6 +231,10 @@ public final class ConversationState {
 
   public RecentAuthors authors() {
     return shared.authors;
+  }
+
+  public RecentDates dates() {
+    return shared.dates;
   }
 
   /** The last entry of a kind in a range. It reads back a page at a time. */

@@ -115,20 +115,10 @@ public final class Crossings {
       from = seen;
       through = seen;
     }
-    if (from > through) {
-      return OptionalLong.empty();
-    }
-    return state.entries(from, through).reversed().stream()
-        .filter(stored -> stored.entry().header().device().equals(entry.header().device()))
-        .filter(this::counts)
-        .filter(
-            stored ->
-                state
-                    .open(stored.entry())
-                    .filter(it -> it.writtenAtMillis() > letter.writtenAtMillis() + SLACK_MILLIS)
-                    .isPresent())
-        .mapToLong(StoredEntry::index)
-        .findFirst();
+    long after = letter.writtenAtMillis() + SLACK_MILLIS;
+    return state
+        .dates()
+        .lastAfter(after, entry.header().device(), state, from, through, this::counts);
   }
 
   /** Whether someone else has written since an index. */

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
@@ -84,12 +83,12 @@ final class HandoverRule {
     wellSinceNanos.keySet().retainAll(well);
     well.forEach(other -> wellSinceNanos.putIfAbsent(other, nowNanos));
 
-    boolean busy = bytesASecond >= BUSY_BYTES_A_SECOND;
-    boolean mayMove =
-        restlessness.mayMove(nowNanos) && !(busy && restlessness.isInUpheaval(nowNanos));
     Optional<String> better =
         well.stream()
-            .filter(other -> reachesLess(self, other) || (mayMove && isSlower(self, other)))
+            .filter(
+                other ->
+                    reachesLess(self, other)
+                        || (isSlower(self, other) && restlessness.mayMove(nowNanos)))
             .min(
                 Comparator.comparing(
                         (String other) -> reports.slowness(self, other), Comparator.reverseOrder())
@@ -105,6 +104,7 @@ final class HandoverRule {
     if (placement.getLeader().equals(self)) {
       return Optional.empty();
     }
+    boolean busy = bytesASecond >= BUSY_BYTES_A_SECOND;
     return well.stream()
         .filter(other -> !reports.hasWorseRecord(other, self))
         .filter(other -> isTurnOf(other, other.equals(placement.getLeader()), busy, nowNanos))
@@ -210,14 +210,9 @@ final class HandoverRule {
    */
   private boolean isCutOff(String node, String beside) {
     Set<String> all = gateways.get();
-    long more =
-        lostBy(reports.of(node), all)
-            - Sets.intersection(NodeReports.unheardBy(reports.of(beside)), all).size();
+    long lost = reports.of(node).getUnreachableList().stream().filter(all::contains).count();
+    long more = lost - Sets.intersection(NodeReports.unheardBy(reports.of(beside)), all).size();
     return more > 0 && 3 * more >= all.size();
-  }
-
-  static long lostBy(NodeReport node, Set<String> gateways) {
-    return node.getUnreachableList().stream().filter(gateways::contains).count();
   }
 
   private boolean isWitnessed(String node) {

@@ -54,9 +54,6 @@ final class LeaderDuties {
 
   void tick(boolean leads, boolean muted, long nowNanos) {
     restlessness.onTick(context.term(), nowNanos);
-    Set<String> gateways = gateways();
-    restlessness.onReach(
-        HandoverRule.lostBy(reports.of(context.self()), gateways), gateways.size(), nowNanos);
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
       handover = null;
@@ -138,10 +135,6 @@ final class LeaderDuties {
     return node.transferLeadershipTo(PeerIds.of(successor)).isOk();
   }
 
-  private Set<String> gateways() {
-    return Groups.gateways(context.services().map().get());
-  }
-
   private HandoverRule handover(long nowNanos) {
     if (handover == null) {
       handover =
@@ -149,7 +142,7 @@ final class LeaderDuties {
               context.self(),
               context.group(),
               reports,
-              this::gateways,
+              () -> Groups.gateways(context.services().map().get()),
               restlessness,
               startedNanos,
               nowNanos);

@@ -2,7 +2,6 @@ package org.chainmail.consensus.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,13 +18,8 @@ final class Restlessness {
   private static final long FIRST_TENURE_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MOST_DOUBLINGS = 4;
 
-  /** How long a site's devices take to move, and its replicas to catch up. */
-  private static final long UPHEAVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   private final Deque<Long> changedAtNanos = new ArrayDeque<>();
   private long term;
-  private boolean siteIsAway;
-  private OptionalLong upheavalAtNanos = OptionalLong.empty();
 
   void onTick(long currentTerm, long nowNanos) {
     if (term != 0 && currentTerm != term) {
@@ -33,23 +27,6 @@ final class Restlessness {
     }
     term = currentTerm;
     changedAtNanos.removeIf(at -> nowNanos - at > REMEMBERED_NANOS);
-  }
-
-  /** With the number of gateways whose links this node has given up. */
-  void onReach(long lost, int gateways, long nowNanos) {
-    boolean away = lost > 1 && 4 * lost >= gateways;
-    if (away != siteIsAway) {
-      upheavalAtNanos = OptionalLong.of(nowNanos);
-    }
-    siteIsAway = away;
-  }
-
-  /**
-   * Just after a site has gone or come back, whoever leads a busy shard is slow, and a new leader
-   * would have to bring every gateway level besides.
-   */
-  boolean isInUpheaval(long nowNanos) {
-    return upheavalAtNanos.isPresent() && nowNanos - upheavalAtNanos.getAsLong() < UPHEAVAL_NANOS;
   }
 
   boolean mayMove(long nowNanos) {

@@ -80,41 +80,6 @@ class HandoverRuleTest {
   }
 
   @Test
-  void aBusyLeaderRidesOutTheLossOfASiteAndItsReturn() {
-    bytesASecond = BUSY;
-    delays(GROSSLY_SLOW, FAST, FAST);
-    restlessness.onReach(2, GATEWAYS.size(), nowNanos);
-    assertThat(after(Duration.ofSeconds(19))).isEmpty();
-
-    restlessness.onReach(0, GATEWAYS.size(), nowNanos);
-
-    assertThat(after(Duration.ofSeconds(19))).isEmpty();
-    assertThat(after(Duration.ofSeconds(2))).contains("b");
-  }
-
-  @Test
-  void oneLostGatewayIsNoReasonToStayNorIsALostSiteToAQuietShard() {
-    delays(GROSSLY_SLOW, FAST, FAST);
-    bytesASecond = BUSY;
-    restlessness.onReach(1, 3, nowNanos);
-    assertThat(after(Duration.ofMillis(200))).contains("b");
-
-    bytesASecond = 0;
-    restlessness.onReach(2, GATEWAYS.size(), nowNanos);
-    assertThat(after(Duration.ofMillis(200))).contains("b");
-  }
-
-  @Test
-  void aBusyLeaderThatAloneHasLostASiteStillGivesWay() {
-    bytesASecond = BUSY;
-    delays(FAST, FAST, FAST);
-    amend("a", report -> report.addUnreachable("g1").addUnreachable("g2"));
-    restlessness.onReach(2, GATEWAYS.size(), nowNanos);
-
-    assertThat(after(Duration.ofSeconds(2))).isPresent();
-  }
-
-  @Test
   void aNodeThatIsOnlyWarmingUpKeepsTheLead() {
     delays(GROSSLY_SLOW, FAST, FAST);
     amend("a", report -> report.setWarmingUp(true));

@@ -89,6 +89,7 @@ This index lists the decisions that still hold. Some have been amended in part b
 
 ## Losing a gateway or a site
 
+- [the-large-runs-of-0.7.0](the-large-runs-of-0.7.0.md): Panels spare the owners, and slow leaders give way even while a site goes or returns.
 - [a-site-lost-and-back](a-site-lost-and-back.md): A slow follower still counts, bulletins go by the clock, and a shard waits for a gateway's last stretch.
 - [spare-connections](spare-connections.md): Each device keeps an idle connection to a second gateway.
 - [relieving-gateways](relieving-gateways.md): Gateways with room take devices from slow ones.

@@ -40,7 +40,7 @@ Each fix was taken out by hand, once.
 
 ## Known issues with no test
 
-Slow leaders, pauses in fault runs, a slow change after a site's loss, and photos beside text all ended, and break no promise. Their figures are now in [the manual](../docs/performance.md#the-longest-waits).
+Slow leaders, pauses in fault runs, a slow change after a site's loss, and photos beside text all ended, and break no promise. Their figures went to the manual, as `docs/performance.md` at `1bbeab34` shows.
 
 We tried to show a change of members that waits for a lost site. In `WitnessesOfALostSiteTest` a third of the witnesses and a node fall silent for good, and no removal waits for them. With 18 witnesses the slowest took 3.75 simulated seconds.
 So that issue, the browsers, the roll from 0.4.0 and the starved witness stay listed, each with its command. They need real handshakes or many machines, and none was run again. The starved witness's own command was not recorded, so the listed one is worked out from its size.

@@ -121,3 +121,15 @@ Four promises changed.
 - **Marks.** Different, and weaker in one way: the ward no longer sees only the values that stand, and must follow a mark. 0.6.0 did not keep that promise. What is promised now can be checked exactly, and is.
 - **`cluster vouch`.** No weaker unless an operator gives her word. The promise about rollbacks did not name that limit in its own row, and now does.
 - **A first message that waits for a shard.** 0.6.0 waited so too on a device that had just started, and did not say so. Only the wait after a growth is new, and without it two people [got two chats](bugs/bug-two-chats-after-a-grow.md). It does not come from the one queue, and `OneChatTest` now shows that it holds up no send to a ward.
+
+## Tests that were steadied for 0.7.0
+
+A model that wrote none of [these changes](flaky-tests.md) read each.
+
+| Test | Verdict |
+|---|---|
+| `DirectoryTest` | It asks less, and the old test was wrong: the product dials a second host after 500 ms by design. An earlier call still fails it |
+| `PlantedDelayTest` | It asserts the same blame, at 30 sends a second for 100. So it no longer shows that under the heavier load |
+| `FailoverTest` of `lab` | It now kills a node only once every node calls the cluster settled. The 116 s without a leader that led to this fit the [documented wait](../docs/replication.md#restarting-beside-a-dead-node) for a node that was just shunned, but **that was not shown, and the change could hide a bug** |
+| All of `consensus` that run nodes in one process | Their nodes report no delay, so none sees a handover for slowness. `HandoverRuleTest` and `SlowNodeTest` test those |
+| `GatewaysAndStoresTest`, `ReturningDeviceTest`, `ResumedMemoryTest` | They assert the same, and wait for it |

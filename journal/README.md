@@ -209,6 +209,6 @@ This index lists the decisions that still hold. Some have been amended in part b
 ## The other files
 
 - **Why known issues stay open:** [known-limits](known-limits.md), [what-a-restore-cannot-mend](what-a-restore-cannot-mend.md), [waits-and-losses-that-stay](waits-and-losses-that-stay.md) and [arguments-that-were-checked](arguments-that-were-checked.md).
-- **Checks by models that did not write the code:** [independent-check](independent-check.md), [last-check-of-0.6.0](last-check-of-0.6.0.md), [trying-the-integrations](trying-the-integrations.md), [refuting-the-receipts](refuting-the-receipts.md), [reviewing-early-words](reviewing-early-words.md) and [tests-that-asked-less](tests-that-asked-less.md).
+- **Checks by models that did not write the code:** [independent-check](independent-check.md), [last-check-of-0.6.0](last-check-of-0.6.0.md), [last-check-of-0.7.0](last-check-of-0.7.0.md), [trying-the-integrations](trying-the-integrations.md), [refuting-the-receipts](refuting-the-receipts.md), [reviewing-early-words](reviewing-early-words.md) and [tests-that-asked-less](tests-that-asked-less.md).
 - **Bugs:** [bugs/](bugs) has a file for each, and [fixes-by-release](fixes-by-release.md) lists the early ones.
 - **Measurements:** the rest record benchmark runs, profiles and trials. [Performance](../docs/performance.md) has the current figures, and links to the runs behind them. [0.7.0-beside-0.6.0](0.7.0-beside-0.6.0.md) times every kind of workload on both releases.

@@ -59,9 +59,18 @@ public record ReadMarkKeeper(DeviceStore store, SealedMarks relay) {
               if (own.equals(shared)) {
                 news.accept(added);
               } else {
-                relay.put(own.encode(), news.from(_ -> add(more) || added));
+                relay.put(own.encode(), news.after(_ -> onPut(own, add(more) || added, news)));
               }
             }));
+  }
+
+  /** A mark that was on its way beside an acknowledgement has just replaced that. */
+  private void onPut(ReadMark put, boolean added, Callback<Boolean> news) {
+    if (own().acknowledged() > put.acknowledged()) {
+      share(news.from(more -> added || more));
+    } else {
+      news.accept(added);
+    }
   }
 
   /** Every member's, as the relay has them. */

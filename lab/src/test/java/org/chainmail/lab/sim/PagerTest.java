@@ -20,6 +20,7 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Patient;
+import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Unread;
 import org.chainmail.client.people.Absence;
 import org.chainmail.client.people.Board;
@@ -29,10 +30,12 @@ import org.chainmail.client.people.Reached;
 import org.chainmail.client.people.TeamCall;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.MessageSearch;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedPaging;
@@ -422,6 +425,40 @@ class PagerTest extends DisasterWard {
     assertThat(reply).hasMessageContaining("nobody can reply");
     NoticeCount count = await(sister, (it, result) -> it.boards().count(board, id, result));
     assertThat(count).isEqualTo(new NoticeCount(2, 0, 1, 1));
+  }
+
+  /** A page shares what its user has read a moment after showing it. */
+  @Test
+  void anAcknowledgementOutlastsAReadMarkThatWasSharedBesideIt() {
+    acknowledgeWhileSharingOn(nurse);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "her acknowledgement")
+  void andOneThatAnotherOfHerDevicesShared() {
+    SimulatedDevice desktop = enrol("nurse");
+    settle();
+    acknowledgeWhileSharingOn(desktop);
+  }
+
+  private void acknowledgeWhileSharingOn(SimulatedDevice sharer) {
+    post(sister, Content.of("Fire drill"));
+    settle();
+    long index = held(nurse, "Fire drill").index();
+
+    nurse.run(it -> it.boards().acknowledge(ward, index, Callback.of(_ -> {}, _ -> {})));
+    sharer.run(
+        it -> {
+          it.conversation(ward).readMarks().add(new ReadMark(Spans.NONE, index));
+          it.conversation(ward).readMarks().share(Callback.of(_ -> {}, _ -> {}));
+        });
+    settle();
+
+    Map<UserId, ReadMark> marks =
+        await(sister, (it, result) -> it.conversation(ward).readMarks().fetchAll(result));
+    assertThat(marks.get(nurse.user()).acknowledged())
+        .as("her acknowledgement")
+        .isEqualTo(index + 1);
   }
 
   private void subscribe(SimulatedDevice phone) {

@@ -37,7 +37,7 @@ The machine was shared, with up to nine runnable threads a core, and the recorde
 | **4965f1b2e** | Mixed faults, and a grow | 38 | 26,211, 4,841 | 420,205 | None |
 | **4965f1b2e** | The roll, with the rise amid faults | 44 | 25,029, 3,515 | 463,100 | None |
 
-The release candidate, 623f1f288, was not itself recorded. It differs from 4965f1b2e only in dropping a 20 s hold on a slow leader's handover, which the first two commits lacked too.
+The release was not itself recorded. Its code differs from 4965f1b2e in two ways. It drops a 20 s hold on a slow leader's handover, which the first two commits lacked too. And it has [a fix for notices](bugs/bug-a-read-mark-replaced-an-acknowledgement.md), which these records do not use.
 
 **The roll** began on the real 0.6.0 (1bbeab34), servers and clients alike, and followed [the manual](../docs/upgrading.md). Each restart counts as a fault. Some servers went back to 0.6.0 and forward again.
 Devices' folders were opened by the new build before the rise, after being shut out by it, or only at the end.

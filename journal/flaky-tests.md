@@ -177,3 +177,10 @@ dropped, so it failed twice in the search itself.
 We put the rest down to starvation, and changed nothing: `SiteLossTest` and `SecondRestartTest`, whose nine to twelve
 processes had about a core between them, `SituationsTest`, which outlasted the search's limit, and `FramingTest`, whose own
 thread was slowed until it could not flood the witness. The tests of `bench` and the fault runs need about two cores each.
+
+## Two more, from whole runs
+
+| Test | Cause | Now |
+|---|---|---|
+| `PagerScreensTest` | Probably the product: [a read mark replaced an acknowledgement](bugs/bug-a-read-mark-replaced-an-acknowledgement.md) | Fixed there. The test is unchanged |
+| `SeatingIT` | It took a pipe's first answer for that to its first request, a `found`. But that delays no send, so a mistaken send's error can come first. Found by reading | It finds the answer by its `ref` |

@@ -41,7 +41,8 @@ class SeatingIT extends SharedWard {
   void aProgramFoundsOnceChangesMembersInOrderAndWritesToARole() {
     ward.onCluster("authority", "role", "Porter on call", "--people=cy").succeeds();
     String found =
-        "{'op':'found','title':'Piped','add':['bob'],'id':'%s'}".formatted("ab".repeat(16));
+        "{'op':'found','ref':'found','title':'Piped','add':['bob'],'id':'%s'}"
+            .formatted("ab".repeat(16));
     String chat = pipe(found).getFirst().get("conversation").asText();
     String members = "{'op':'members','conversation':'" + chat + "',";
     List<JsonNode> answers =
@@ -53,7 +54,7 @@ class SeatingIT extends SharedWard {
             "{'op':'send','ref':'role','role':'porter ON CALL','text':'bed 4'}",
             "{'op':'send','ref':'typo','role':'Porter','text':'bed 5'}");
 
-    assertThat(answers.getFirst().get("conversation").asText()).isEqualTo(chat);
+    assertThat(answerTo("found", answers).get("conversation").asText()).isEqualTo(chat);
     assertThat(answerTo("status", answers).toString())
         .contains("\"members\":[\"ann\",\"seater\"],\"admins\":[\"ann\",\"seater\"]");
     assertThat(answerTo("typo", answers).get("text").asText()).contains("no on-call role");
